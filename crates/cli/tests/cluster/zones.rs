@@ -124,3 +124,38 @@ async fn cordon_maintenance_and_leader_zones_move_leaderships() -> Result<()> {
     assert_eq!(fixture.build_admin_command("status --wait").get_json()?["problems"], json!([]));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rolled_back_directory_keeps_the_zone_that_was_given_last() -> Result<()> {
+    let fixture = Fixture::start(3).await?;
+    let cluster = &fixture.cluster;
+    let start_node = |flags: &str| {
+        let flags = format!("--http-listen-address 127.0.0.1:0 --join-token-file credentials/join-token {flags}");
+        let mut command = build_command(cluster.directory(), &format!("node --cores 1 {flags}"));
+        command
+            .arg("--data-directory")
+            .arg(cluster.get_data_directory(2))
+            .stderr(Stdio::null())
+            .spawn()
+            .map(ProcessGuard)
+    };
+    cluster.kill_node(2)?;
+    cluster.save_data_copy(2)?;
+    let process = start_node("--zone north")?;
+    fixture.wait_for_status_text("north").await?;
+    drop(process);
+    cluster.roll_back_node(2)?;
+    let process = start_node("")?;
+    let count_zone_names = || {
+        let identity = std::fs::read(cluster.get_data_directory(2).join("identity"))?;
+        anyhow::Ok(identity.windows(5).filter(|bytes| bytes == b"north").count())
+    };
+    wait_until(async || Ok(count_zone_names()? > 0)).await?;
+    drop(process);
+    assert_eq!(
+        count_zone_names()?,
+        2,
+        "the identity's map and descriptor differ, which the next start takes for a move"
+    );
+    Ok(())
+}

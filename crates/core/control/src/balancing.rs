@@ -70,6 +70,8 @@ pub(crate) struct Balancer<'a> {
     pub costs: CostModel,
     pub budgets: &'a mut MoveBudgets,
     pub spread: PartitionSpread,
+    /// The part of each worker's `move_count` that was stalled when the round began.
+    stalled_move_counts: HashMap<WorkerId, usize>,
 }
 
 impl<'a> Balancer<'a> {
@@ -102,7 +104,7 @@ impl<'a> Balancer<'a> {
             let targets = placement.replicas.iter().rev().take(placement.outgoing.len());
             targets.for_each(|target| space.reserve_bytes(target.node(), condition.size_bytes));
         }
-        Self {
+        let mut balancer = Self {
             map,
             occupancy,
             space,
@@ -114,7 +116,14 @@ impl<'a> Balancer<'a> {
             costs,
             budgets,
             spread,
+            stalled_move_counts: HashMap::default(),
+        };
+        for (shard, placement) in balancer.map.shards() {
+            if balancer.is_move_stalled(shard) {
+                placement.replicas.iter().for_each(|&id| *balancer.stalled_move_counts.entry(id).or_default() += 1);
+            }
         }
+        balancer
     }
 
     /// Returns the load that leading `shard` puts on each kernel thread of `worker`.
@@ -143,19 +152,33 @@ impl<'a> Balancer<'a> {
         for index in 0..self.map.placements.len() {
             let (shard, placement) = (ShardId(index as u32), &self.map.placements[index]);
             let condition = &self.conditions[index];
-            let evacuated_replica = placement.replicas.iter().find(|worker| nodes.contains(&worker.node()));
-            let source = match evacuated_replica.or(condition.refusing_replicas.first()) {
+            let needs_move = |id: &WorkerId| nodes.contains(&id.node()) || condition.refusing_replicas.contains(id);
+            let mut sources = Vec::from_iter(placement.replicas.iter().copied().filter(needs_move));
+            sources.sort_by_key(|&id| self.is_working(shard, id));
+            if sources.is_empty() && can_separate && condition.is_settled {
                 // The leader is first, so a follower moves.
-                None if can_separate && condition.is_settled => self.find_colocated_follower(placement),
-                source => source.copied(),
-            };
-            if let Some(source) = source.filter(|_| move_count < MAX_MOVES_PER_ROUND)
-                && let Some(target) = self.find_repair_target(shard, source)
+                sources.extend(self.find_colocated_follower(placement));
+            }
+            let find_move = |source| Some((source, self.find_repair_target(shard, source)?));
+            if move_count < MAX_MOVES_PER_ROUND
+                && let Some((source, target)) = sources.into_iter().find_map(find_move)
             {
                 self.move_replica(shard, source, target);
                 move_count += 1;
             }
         }
+    }
+
+    fn is_working(&self, shard: ShardId, replica: WorkerId) -> bool {
+        self.occupancy.is_responsive(replica) && !self.conditions[shard.0 as usize].refusing_replicas.contains(&replica)
+    }
+
+    /// Returns whether a move of `shard` waits for a leader or for a replica, and so may last for any time without copying.
+    fn is_move_stalled(&self, shard: ShardId) -> bool {
+        let placement = &self.map.placements[shard.0 as usize];
+        let has_leader = self.conditions[shard.0 as usize].leader.is_some();
+        let can_proceed = || has_leader && placement.replicas.iter().all(|&id| self.is_working(shard, id));
+        !(placement.outgoing.is_empty() || can_proceed())
     }
 
     pub fn find_colocated_follower(&self, placement: &Placement) -> Option<WorkerId> {
@@ -170,8 +193,13 @@ impl<'a> Balancer<'a> {
         // A shard that is already moving is exempt from the rate limit: its move cannot end without this one.
         let is_moving = !placement.outgoing.is_empty();
         let remaining = self.list_remaining_replicas(shard, source);
-        let is_saturated = |worker: &WorkerId| {
-            self.occupancy.workers.get(worker).is_some_and(|worker| worker.move_count >= MAX_REPAIRS_PER_WORKER)
+        // Stalled moves hold back a drain, but not a shard that has lost a copy.
+        let is_rebuild = !self.is_working(shard, source);
+        let is_saturated = |id: &WorkerId| {
+            self.occupancy.workers.get(id).is_some_and(|worker| {
+                let stalled_count = if is_rebuild { self.stalled_move_counts.get(id).copied().unwrap_or(0) } else { 0 };
+                worker.move_count.saturating_sub(stalled_count) >= MAX_REPAIRS_PER_WORKER
+            })
         };
         let is_rate_limited = !is_moving && remaining.iter().any(is_saturated);
         if self.conditions[shard.0 as usize].leader.is_none() || is_rate_limited {
@@ -181,7 +209,7 @@ impl<'a> Balancer<'a> {
         let zones = zones.values().filter(|ids| topology.permits_zone(ids[0], &remaining, placement.replicas.len()));
         let candidates = zones.flatten().map(|id| (id, &workers[id]));
         let target = candidates
-            .filter(|(_, worker)| is_moving || worker.move_count < MAX_REPAIRS_PER_WORKER)
+            .filter(|(id, _)| is_moving || !is_saturated(id))
             .filter(|(id, _)| !topology.shares_machine(**id, &remaining))
             .filter(|(id, _)| **id != source && self.has_room(**id, shard))
             .min_by_key(|(id, worker)| {

@@ -28,7 +28,12 @@ impl Balancer<'_> {
             (REPLICA_COUNT, Some(replicas)) if is_steady && replicas.starts_with(&placement.replicas) => replicas,
             (CONTROL_REPLICA_COUNT, None) if condition.leader.is_some() && needs_repair => {
                 let (responsive, silent): (Vec<_>, Vec<_>) = candidates.partition(|id| workers.contains_key(id));
-                let candidates = responsive.into_iter().chain(silent);
+                // A drained replica without a successor is better than a failed one.
+                let (drained, failed): (Vec<_>, Vec<_>) = (placement.replicas.iter().copied())
+                    .filter(|id| !is_kept(id))
+                    .partition(|&id| self.occupancy.is_responsive(id));
+                let drained = drained.into_iter().filter(|_| !failed.is_empty());
+                let candidates = responsive.into_iter().chain(silent).chain(drained);
                 let Some(replicas) = placement::select_replicas(topology, candidates, REPLICA_COUNT) else { return };
                 replicas
             }

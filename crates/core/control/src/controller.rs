@@ -12,6 +12,7 @@ use kenvat_protocol::{NodeId, ShardId, Timestamp, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::balancing::{Balancer, ShardCondition};
+use crate::checkpoint::Checkpoint;
 use crate::disk_space::{DiskObservations, DiskReport};
 use crate::load::{AverageLoad, CostModel, ShardLoad};
 use crate::map_forks::{ForkResolution, MapReports};
@@ -19,7 +20,7 @@ use crate::move_budgets::MoveBudgets;
 use crate::occupancy::{Occupancy, WorkerObservation};
 use crate::outages::{Outages, Silence};
 use crate::partition_spread::PartitionSpread;
-use crate::settings::{self, Settings};
+use crate::settings::Settings;
 use crate::slow_nodes::SlowNodes;
 use crate::{REPLICA_COUNT, membership, placement};
 
@@ -60,7 +61,7 @@ pub struct WorkerReport {
     pub map_position: MapPosition,
     /// `None` until a replica has rejoined, because the worker may run on an empty directory while its volume is not mounted.
     pub disk: Option<DiskId>,
-    /// Whether its writes have been waiting for seconds, so that its replicas store nothing.
+    /// Whether its replicas store nothing: its writes have been waiting for seconds, or one copy after another is unreadable.
     pub is_disk_stalled: bool,
     pub disk_space: DiskReport,
     /// The mean time for which received frames have waited. It is `None` without a grid.
@@ -110,12 +111,16 @@ pub struct Controller {
     cluster_time_us: u64,
     started_at: Timestamp,
     next_balancing_at: Timestamp,
-    /// When each node last sent a report or a join request.
-    last_contact_times: BTreeMap<NodeId, Timestamp>,
+    /// When each worker last sent a report, or its node a join request.
+    last_contact_times: BTreeMap<WorkerId, Timestamp>,
     /// The workers that have reported to this controller.
     workers: BTreeMap<WorkerId, WorkerObservation>,
-    /// Since when each worker has reported a stalled disk.
+    /// Since when each worker has reported a stalled disk. A stall in its first report counts from `started_at`.
     disk_stall_times: BTreeMap<WorkerId, Timestamp>,
+    /// The silences before `started_at`, of the nodes that have not been heard since.
+    inherited_silences_s: BTreeMap<NodeId, u64>,
+    /// The whole silences as of the last round.
+    silences_s: BTreeMap<NodeId, u64>,
     outages: Outages,
     slow_nodes: SlowNodes,
     disks: DiskObservations,
@@ -144,6 +149,8 @@ impl Controller {
             last_contact_times: BTreeMap::new(),
             workers: BTreeMap::new(),
             disk_stall_times: BTreeMap::new(),
+            inherited_silences_s: BTreeMap::new(),
+            silences_s: BTreeMap::new(),
             outages: Outages::default(),
             slow_nodes: SlowNodes::default(),
             disks: DiskObservations::default(),
@@ -168,6 +175,19 @@ impl Controller {
     pub fn begin_leadership(&mut self, leadership_id: u32) {
         self.leadership_id = Some(leadership_id);
         self.map.lineage.add_leadership(MapPosition { version: self.map.version + 1, leadership_id });
+    }
+
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        Checkpoint {
+            silences_s: self.silences_s.clone(),
+            maintenance_time_us: self.operator_settings.maintenance_time_us,
+        }
+    }
+
+    /// Continues from the last `checkpoint` of the previous leader.
+    pub fn restore_checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.operator_settings.maintenance_time_us = checkpoint.maintenance_time_us;
+        (self.inherited_silences_s, self.silences_s) = (checkpoint.silences_s.clone(), checkpoint.silences_s);
     }
 
     /// Call it before [`Self::take_changed_map`]. A correction raises the map's version above those that it replaces.
@@ -226,7 +246,8 @@ impl Controller {
         match *request {
             ControlRequest::Join(ref descriptor) => {
                 let node = membership::join_node(&mut self.map, descriptor)?;
-                self.last_contact_times.insert(node, now);
+                self.last_contact_times
+                    .extend((0..descriptor.worker_count).map(|index| (WorkerId::new(node, index), now)));
                 return Ok(Some(node));
             }
             ControlRequest::SetDraining { node, is_draining, map_version } => {
@@ -257,7 +278,10 @@ impl Controller {
                 }
             }
             ControlRequest::ChangeAddress { node, ref address, ref machine, ref zone } => {
-                membership::change_address(&mut self.map, node, address, machine, zone)?;
+                self.operator_settings.change_address(&mut self.map, node, [address, machine, zone], u64::MAX)?;
+            }
+            ControlRequest::ChangeAddressAfter { node, ref address, ref machine, ref zone, map_version } => {
+                self.operator_settings.change_address(&mut self.map, node, [address, machine, zone], map_version)?;
             }
             ControlRequest::GetCurrentMap | ControlRequest::ReadEvents { .. } => {}
             ControlRequest::SetArchive(ref settings) => settings.replace_settings(&mut self.map.archive)?,
@@ -269,7 +293,7 @@ impl Controller {
     }
 
     pub fn handle_report(&mut self, worker: WorkerId, report: &WorkerReport, now: Timestamp) {
-        self.last_contact_times.insert(worker.node(), now);
+        self.last_contact_times.insert(worker, now);
         self.map_reports.handle_report(worker, report.map_position, &self.map);
         let observation = WorkerObservation {
             incarnation: report.incarnation,
@@ -277,9 +301,9 @@ impl Controller {
             thread_count: report.kernel_thread_count,
             fault: report.leader_exclusion.filter(|exclusion| !exclusion.is_requested()),
         };
-        self.workers.insert(worker, observation);
+        let is_first_report = self.workers.insert(worker, observation).is_none();
         if report.is_disk_stalled {
-            self.disk_stall_times.entry(worker).or_insert(now);
+            self.disk_stall_times.entry(worker).or_insert(if is_first_report { self.started_at } else { now });
         } else {
             self.disk_stall_times.remove(&worker);
         }
@@ -321,12 +345,13 @@ impl Controller {
         if now - self.next_balancing_at > self.options.report_interval * RESPONSIVE_INTERVAL_COUNT {
             // This process was paused, so the silence of the others says nothing about them.
             self.started_at = now;
+            self.inherited_silences_s.clear();
         }
         self.next_balancing_at = now + self.options.report_interval;
         self.sample_loads(now);
         self.move_budgets.begin_round();
         self.slow_nodes.update_marks(&mut self.map);
-        settings::end_expired_maintenance(&mut self.map, self.cluster_time_us);
+        self.operator_settings.end_expired_maintenance(&mut self.map, self.cluster_time_us);
 
         let evacuated_nodes = self.list_evacuated_nodes(now);
         let occupancy = self.build_occupancy(now);
@@ -374,6 +399,12 @@ impl Controller {
     pub fn take_changed_map(&mut self) -> Option<ClusterMap> {
         (self.operator_settings.needs_next_version(&self.map) || self.map != self.proposed_map).then(|| {
             self.map.version += 1;
+            // The map's lineage then tells which history has made a move.
+            for (placement, previous) in self.map.placements.iter_mut().zip(&self.proposed_map.placements) {
+                if placement.version != previous.version {
+                    placement.version = placement.version.max(self.map.version);
+                }
+            }
             self.proposed_map = self.map.clone();
             self.map.clone()
         })
@@ -393,7 +424,8 @@ impl Controller {
         }
         // A waiting node repeats its join. One that has stopped gets no replicas, because its groups would wait for it.
         let is_running = |node: NodeId| {
-            node == NodeId::FOUNDER || self.last_contact_times.get(&node).is_some_and(|&time| self.is_recent(time, now))
+            node == NodeId::FOUNDER
+                || self.last_contact_times.get(&WorkerId::new(node, 0)).is_some_and(|&time| self.is_recent(time, now))
         };
         // Removed nodes count, so that removing one before formation does not block it.
         let is_counted = |node: &&NodeRecord| is_running(node.id) || node.state == NodeState::Removed;
@@ -452,15 +484,15 @@ impl Controller {
         now - time <= self.options.report_interval * RESPONSIVE_INTERVAL_COUNT
     }
 
-    /// Returns the start of the node's current silence. A stalled disk counts as silence.
-    fn get_last_contact_time(&self, node: NodeId) -> Timestamp {
-        let stalls = self.disk_stall_times.range(WorkerId::new(node, 0)..=WorkerId::new(node, u8::MAX));
-        let times = stalls.map(|(_, time)| time).chain(self.last_contact_times.get(&node));
-        times.min().map_or(self.started_at, |&time| time.max(self.started_at))
+    /// Returns the start of the longest current silence among the node's workers. A stalled disk counts as silence.
+    fn get_last_contact_time(&self, node: &NodeRecord) -> Timestamp {
+        let get_time = |worker| self.disk_stall_times.get(&worker).or(self.last_contact_times.get(&worker));
+        node.workers().map(get_time).min().flatten().map_or(self.started_at, |&time| time.max(self.started_at))
     }
 
     fn is_responsive(&self, node: &NodeRecord, now: Timestamp) -> bool {
-        self.is_recent(self.get_last_contact_time(node.id), now)
+        let has_old_stall = |worker| self.disk_stall_times.get(&worker).is_some_and(|&time| time <= self.started_at);
+        self.is_recent(self.get_last_contact_time(node), now) && !node.workers().any(has_old_stall)
     }
 
     fn has_reported(&self, node: &NodeRecord) -> bool {
@@ -480,13 +512,25 @@ impl Controller {
     }
 
     fn list_evacuated_nodes(&mut self, now: Timestamp) -> BTreeSet<NodeId> {
-        let mut outages = std::mem::take(&mut self.outages);
-        let get_silence = |node: &NodeRecord| Silence {
-            start: self.get_last_contact_time(node.id),
-            is_unresponsive: !self.is_responsive(node, now),
+        let (mut outages, mut inherited_silences_s) =
+            (std::mem::take(&mut self.outages), std::mem::take(&mut self.inherited_silences_s));
+        let is_unheard = |node: &NodeRecord| self.get_last_contact_time(node) == self.started_at;
+        inherited_silences_s.retain(|&node, _| self.map.get_node(node).is_some_and(is_unheard));
+        let get_silence = |node: &NodeRecord| {
+            let is_unresponsive = !self.is_responsive(node, now);
+            let inherited_s = inherited_silences_s.get(&node.id).copied().unwrap_or(0);
+            let duration = now - self.get_last_contact_time(node) + Duration::from_secs(inherited_s);
+            Silence { duration, is_unresponsive: is_unresponsive || inherited_s > 0 }
         };
-        let nodes = outages.list_evacuated_nodes(&self.map, get_silence, self.options.replacement_timeout, now);
-        self.outages = outages;
+        let timeout = self.options.replacement_timeout;
+        let nodes = outages.list_evacuated_nodes(&self.map, get_silence, timeout, now);
+        let silences =
+            self.map.members().filter(|node| !outages.includes_zone_of(node)).map(|node| (node.id, get_silence(node)));
+        self.silences_s = silences
+            .filter(|(_, silence)| silence.is_unresponsive)
+            .map(|(node, silence)| (node, silence.duration.min(timeout).as_secs()))
+            .collect();
+        (self.outages, self.inherited_silences_s) = (outages, inherited_silences_s);
         nodes
     }
 

@@ -4,6 +4,7 @@
 //! leaders should be; each shard's own Raft group carries the change out. Swaps and failover never wait for it.
 
 mod balancing;
+mod checkpoint;
 mod control_group;
 mod controller;
 mod disk_space;
@@ -20,6 +21,7 @@ mod settings;
 mod slow_nodes;
 mod successors;
 
+pub use checkpoint::Checkpoint;
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
 pub use disk_space::DiskReport;
 pub use load::ShardLoad;

@@ -9,7 +9,7 @@ use kenvat_protocol::{NodeId, Timestamp};
 
 /// What the controller knows of a node's silence.
 pub(crate) struct Silence {
-    pub start: Timestamp,
+    pub duration: Duration,
     /// Whether the node has missed several reports.
     pub is_unresponsive: bool,
 }
@@ -21,6 +21,10 @@ pub(crate) struct Outages {
 }
 
 impl Outages {
+    pub fn includes_zone_of(&self, node: &NodeRecord) -> bool {
+        self.zone_outage_times.contains_key(&node.descriptor.zone)
+    }
+
     /// Returns the nodes that are not active, and those that have been silent for `timeout` outside of an outage.
     pub fn list_evacuated_nodes(
         &mut self,
@@ -47,13 +51,14 @@ impl Outages {
             }
         }
 
-        let mut nodes = Vec::from_iter(silences.iter().filter(|(_, silence)| now - silence.start > timeout));
+        let mut nodes = Vec::from_iter(silences.iter().filter(|(_, silence)| silence.duration > timeout));
         if is_outage(nodes.len(), silences.len()) {
             nodes.clear();
         }
-        let nodes = nodes.into_iter().map(|&(node, _)| node).filter(|node| {
-            node.maintenance_end_us.is_none() && !self.zone_outage_times.contains_key(&node.descriptor.zone)
-        });
+        let nodes = nodes
+            .into_iter()
+            .map(|&(node, _)| node)
+            .filter(|node| node.maintenance_end_us.is_none() && !self.includes_zone_of(node));
         nodes.chain(map.nodes.iter().filter(|node| node.state != NodeState::Active)).map(|node| node.id).collect()
     }
 }

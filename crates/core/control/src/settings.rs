@@ -1,4 +1,4 @@
-//! What an operator switches on and off: drains, cordons, maintenance and the leader zones.
+//! What an operator can change back and forth: drains, cordons, maintenance, the leader zones and the nodes' locations.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
@@ -17,13 +17,16 @@ enum Setting {
     Drain(NodeId),
     Cordon(NodeId),
     Maintenance(NodeId),
+    Location(NodeId),
     LeaderZones,
 }
 
 impl Display for Setting {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Drain(node) | Self::Cordon(node) | Self::Maintenance(node) => write!(formatter, "node {node}"),
+            Self::Drain(node) | Self::Cordon(node) | Self::Maintenance(node) | Self::Location(node) => {
+                write!(formatter, "node {node}")
+            }
             Self::LeaderZones => formatter.write_str("the leader zones"),
         }
     }
@@ -36,11 +39,13 @@ pub(crate) struct Settings {
     decided_versions: BTreeMap<Setting, u64>,
     initial_version: u64,
     last_decided_version: u64,
+    /// The cluster time at which the ends of the maintenances were last computed, or 0 if it is unknown.
+    pub maintenance_time_us: u64,
 }
 
 impl Settings {
     pub fn new(initial_version: u64) -> Self {
-        Self { decided_versions: BTreeMap::new(), initial_version, last_decided_version: 0 }
+        Self { decided_versions: BTreeMap::new(), initial_version, last_decided_version: 0, maintenance_time_us: 0 }
     }
 
     /// A request that changes nothing is a decision too, because it must overrule one that is still in flight.
@@ -90,8 +95,40 @@ impl Settings {
             let limit = format_duration(MAX_MAINTENANCE_DURATION);
             return Err(format!("the duration of a maintenance must be above zero and at most {limit}"));
         }
+        self.end_expired_maintenance(map, cluster_time_us);
+        self.maintenance_time_us = cluster_time_us;
         let end_us = duration.map(|duration| cluster_time_us + duration.as_micros() as u64);
         self.change_nodes(map, nodes, Setting::Maintenance, sender_version, |record| record.maintenance_end_us = end_us)
+    }
+
+    /// If the cluster time has gone back, the ends go back with it.
+    pub fn end_expired_maintenance(&mut self, map: &mut ClusterMap, cluster_time_us: u64) {
+        if cluster_time_us == 0 {
+            return;
+        }
+        let step_us = self.maintenance_time_us.saturating_sub(cluster_time_us);
+        self.maintenance_time_us -= step_us;
+        let latest_end_us = cluster_time_us + MAX_MAINTENANCE_DURATION.as_micros() as u64;
+        for record in &mut map.nodes {
+            let end_us = record.maintenance_end_us.map(|end_us| end_us.saturating_sub(step_us).min(latest_end_us));
+            record.maintenance_end_us = end_us.filter(|&end_us| end_us > cluster_time_us);
+        }
+    }
+
+    pub fn change_address(
+        &mut self,
+        map: &mut ClusterMap,
+        node: NodeId,
+        location @ [address, machine, zone]: [&String; 3],
+        sender_version: u64,
+    ) -> Result<(), String> {
+        let descriptor = &membership::get_node_mut(map, node)?.descriptor;
+        if location != [&descriptor.address, &descriptor.machine, &descriptor.zone] {
+            self.check_order(Setting::Location(node), sender_version)?;
+        }
+        membership::change_address(map, node, address, machine, zone)?;
+        self.record_decision(Setting::Location(node), map);
+        Ok(())
     }
 
     pub fn set_leader_zones(
@@ -149,11 +186,5 @@ impl Settings {
     fn record_decision(&mut self, setting: Setting, map: &ClusterMap) {
         self.last_decided_version = map.version + 1;
         self.decided_versions.insert(setting, self.last_decided_version);
-    }
-}
-
-pub(crate) fn end_expired_maintenance(map: &mut ClusterMap, cluster_time_us: u64) {
-    for record in &mut map.nodes {
-        record.maintenance_end_us.take_if(|end_us| *end_us <= cluster_time_us);
     }
 }

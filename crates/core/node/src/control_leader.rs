@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kenvat_control::{Controller, ForkResolution, WorkerReport};
+use kenvat_control::{Checkpoint, Controller, ForkResolution, WorkerReport};
 use kenvat_protocol::client::ClientAddress;
 use kenvat_protocol::cluster::{ClusterMap, NodeState};
 use kenvat_protocol::events::{Actor, AdministrativeEvent, EventKey};
 use kenvat_protocol::map_lineage::MapPosition;
 use kenvat_protocol::operator::ControlRequest;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{BatchId, Clock, NodeId, Timestamp, WorkerId};
 
 use crate::frame::{Authority, ControlMessage, TokenConfirmation};
@@ -42,6 +43,7 @@ pub(crate) enum Decision {
 pub(crate) struct ControlProposal {
     pub batch: BatchId,
     pub map: Option<ClusterMap>,
+    pub checkpoint: Option<Checkpoint>,
     pub answers: Vec<ControlAnswer>,
     pub events: Vec<AdministrativeEvent>,
     pub reported_events: Vec<(EventKey, AdministrativeEvent)>,
@@ -52,6 +54,7 @@ pub(crate) struct ControlProposal {
 
 pub(crate) struct ControlLeader {
     controller: Controller,
+    proposed_checkpoint: Checkpoint,
     pub round_planner: RoundPlanner,
     /// A worker whose map contradicts the controller's, and may be that of most nodes. The caller fetches it.
     pub forked_worker: Option<WorkerId>,
@@ -71,6 +74,7 @@ impl ControlLeader {
     pub fn new(controller: Controller) -> Self {
         let (round_planner, next_proposal_at) = (RoundPlanner::default(), Timestamp::ZERO);
         Self {
+            proposed_checkpoint: controller.create_checkpoint(),
             controller,
             round_planner,
             forked_worker: None,
@@ -205,7 +209,16 @@ impl ControlLeader {
         }
         let map = self.controller.take_changed_map();
         let has_answers = !self.answers.is_empty() || !self.confirmations.is_empty();
-        if map.is_none() && corrections.is_empty() && !has_answers && self.reported_events.is_empty() {
+        let is_stored = self.controller.map().formats.active >= FORMAT_VERSION_5;
+        let checkpoint =
+            Some(self.controller.create_checkpoint()).filter(|next| is_stored && *next != self.proposed_checkpoint);
+        checkpoint.iter().for_each(|checkpoint| self.proposed_checkpoint.clone_from(checkpoint));
+        if map.is_none()
+            && checkpoint.is_none()
+            && corrections.is_empty()
+            && !has_answers
+            && self.reported_events.is_empty()
+        {
             return None;
         }
         self.last_batch.0 += 1;
@@ -214,6 +227,7 @@ impl ControlLeader {
         Some(self.uncommitted.insert(ControlProposal {
             batch: self.last_batch,
             map,
+            checkpoint,
             answers,
             events,
             reported_events: std::mem::take(&mut self.reported_events),

@@ -158,7 +158,7 @@ pub struct Placement {
     ///
     /// The ids of their disks follow the incarnations, which keeps the stored encoding of a placement.
     pub founding_incarnations: Vec<u64>,
-    /// Increases with every change of `replicas`.
+    /// Increases with every change of `replicas`, to the version of the map that has the change. Releases up to 0.4.0 add one.
     pub version: u64,
     /// The last `version` that the Raft group is known to have reached.
     pub reached_version: u64,

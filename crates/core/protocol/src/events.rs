@@ -84,7 +84,8 @@ impl AdministrativeEvent {
             ControlRequest::RotateAdminToken(token) => {
                 create_event("rotate_admin_token", &[("token_hash", &hex::encode(token.hash.0))])
             }
-            ControlRequest::ChangeAddress { node, address, machine, zone } => create_event(
+            ControlRequest::ChangeAddress { node, address, machine, zone }
+            | ControlRequest::ChangeAddressAfter { node, address, machine, zone, .. } => create_event(
                 "change_address",
                 &[("node", &u64::from(node.0)), ("address", address), ("machine", machine), ("zone", zone)],
             ),

@@ -183,6 +183,15 @@ pub enum ControlRequest {
     SetArchive(ArchiveSettings),
     /// One of the two steps of `kenvat cluster finalize-upgrade`, which checks the nodes before each.
     RaiseFormatVersions(ClusterVersions),
+    /// Replaces [`Self::ChangeAddress`] from format version 5. It is refused if a request for `node` was decided after the sender's
+    /// `map_version`, so that a delayed request of an earlier process does not move the node back.
+    ChangeAddressAfter {
+        node: NodeId,
+        address: String,
+        machine: String,
+        zone: String,
+        map_version: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -63,6 +63,8 @@ pub struct Node {
     crash_evidence: CrashEvidence,
     /// Whether an operator has chosen this directory over a copy that may have moved the node.
     reclaims_address: bool,
+    /// Whether this process tells the control group its address, machine and zone.
+    is_relocating: bool,
     faults: Option<Arc<Faults>>,
 }
 
@@ -154,10 +156,11 @@ impl Node {
             crash_loop,
             crash_evidence,
             reclaims_address,
+            is_relocating: has_moved || reclaims_address,
             faults,
         };
         node.spawn_threads(socket.into(), polls, monitor_receiver)?;
-        if has_moved || reclaims_address {
+        if node.is_relocating {
             let (seeds, secrets) = (node.config.seeds.clone(), join_token.derive_request_secrets().collect());
             let (mailboxes, descriptor) = (node.handle.mailboxes.clone(), node.identity.descriptor.clone());
             let relocation = Relocation {
@@ -245,13 +248,19 @@ impl Node {
     /// A worker that loses its log starts from the saved map, and so knows which shards must not form again. The saver
     /// has its own thread, so that a stalled disk delays no other [`LifecycleEvent`].
     fn spawn_map_saver(&self) -> Result<mpsc::Sender<ClusterMap>> {
-        let (sender, maps) = mpsc::channel();
+        let (sender, maps) = mpsc::channel::<ClusterMap>();
         let (data_directory, mut identity) = (self.data_directory.clone(), self.identity.clone());
-        let (supervisor, versions) = (self.handle.supervisor.clone(), self.versions.clone());
+        let (supervisor, versions, is_relocating) =
+            (self.handle.supervisor.clone(), self.versions.clone(), self.is_relocating);
         self.handle.supervisor.spawn_thread("map-saver", move || {
             while let Ok(map) = maps.recv() {
                 let (map_count, newest_map) = maps.try_iter().fold((1, map), |(count, _), map| (count + 1, map));
                 identity.initial_map = newest_map;
+                // A rolled-back directory has an earlier machine and zone, to which the next start would move the node.
+                if let Some(record) = identity.initial_map.get_node(identity.node).filter(|_| !is_relocating) {
+                    identity.descriptor.machine.clone_from(&record.descriptor.machine);
+                    identity.descriptor.zone.clone_from(&record.descriptor.zone);
+                }
                 let result = versions.adopt_cluster_versions(identity.initial_map.formats);
                 if let Err(error) = result.and_then(|()| data_directory.save_identity(&identity)) {
                     warn!(error = format!("{error:#}"), "cannot save the cluster map in the identity file");

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kenvat_client::{Client, ClientOptions, Profile};
 use kenvat_protocol::NodeId;
 use kenvat_protocol::client::SERVER_NAME;
 use kenvat_protocol::cluster::NodeDescriptor;
 use kenvat_protocol::codec::{MAX_FRAME_BYTES, decode_value, encode_value};
-use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
-use kenvat_protocol::versions::VersionRange;
+use kenvat_protocol::operator::{ControlRequest, OperatorRequest, OperatorResponse};
+use kenvat_protocol::versions::{FORMAT_VERSION_5, VersionRange};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 use tracing::{debug, info, warn};
@@ -116,10 +116,21 @@ impl Relocation {
         let ca_certificate = self.node.tls_material().ca_certificate_pem.clone();
         let options = ClientOptions { request_timeout: REQUEST_TIMEOUT, ..ClientOptions::default() };
         let client = Client::connect_lazily(&Profile { addresses, token: None, ca_certificate }, options)?;
-        let NodeDescriptor { machine, zone, .. } = self.descriptor.clone();
-        let request = OperatorRequest::Control(ControlRequest::ChangeAddress { node, address, machine, zone });
-        let requests =
-            self.secrets.iter().map(|&secret| Box::pin(client.send_operator_request(secret, request.clone())));
+        let send_request = async |secret| {
+            let OperatorResponse::ClusterMap { map, .. } =
+                client.send_operator_request(secret, OperatorRequest::GetClusterMap).await?
+            else {
+                bail!("the response is not a cluster map");
+            };
+            let (NodeDescriptor { machine, zone, .. }, address) = (self.descriptor.clone(), address.clone());
+            let request = if map.formats.active >= FORMAT_VERSION_5 {
+                ControlRequest::ChangeAddressAfter { node, address, machine, zone, map_version: map.version }
+            } else {
+                ControlRequest::ChangeAddress { node, address, machine, zone }
+            };
+            Ok(client.send_operator_request(secret, OperatorRequest::Control(request)).await?)
+        };
+        let requests = self.secrets.iter().map(|&secret| Box::pin(send_request(secret)));
         futures_util::future::select_ok(requests).await?;
         Ok(())
     }

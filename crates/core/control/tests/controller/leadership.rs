@@ -13,7 +13,7 @@ impl TestCluster {
         self.send_request(ControlRequest::SetCordoned { nodes, is_cordoned, map_version: self.map.version })
     }
 
-    fn set_maintenance(&mut self, node: u32, duration_s: Option<u64>) -> Result<Option<NodeId>, String> {
+    pub fn set_maintenance(&mut self, node: u32, duration_s: Option<u64>) -> Result<Option<NodeId>, String> {
         let (nodes, duration) = (vec![NodeId(node)], duration_s.map(Duration::from_secs));
         self.send_request(ControlRequest::SetMaintenance { nodes, duration, map_version: self.map.version })
     }

@@ -1,5 +1,6 @@
 mod growth;
 mod leadership;
+mod repair;
 mod slow_nodes;
 mod uneven_machines;
 mod zones;
@@ -25,7 +26,11 @@ struct TestCluster {
     controller: Controller,
     map: ClusterMap,
     now: Timestamp,
+    /// How far the cluster time is ahead of `now`.
+    clock_lead_us: u64,
     silent_nodes: BTreeSet<NodeId>,
+    hung_workers: BTreeSet<WorkerId>,
+    stalled_nodes: BTreeSet<NodeId>,
     /// Their replicas have not rejoined yet.
     starting_nodes: BTreeSet<NodeId>,
     loads: BTreeMap<ShardId, u64>,
@@ -48,6 +53,8 @@ struct TestCluster {
     /// The seconds by which a replica's move takes longer, and how many of them have passed for each shard.
     copy_duration_s: u32,
     copy_ages_s: BTreeMap<ShardId, u32>,
+    /// How many maps have changed the placement of each shard.
+    move_counts: BTreeMap<usize, u64>,
     longest_tick: Duration,
 }
 
@@ -90,7 +97,10 @@ impl TestCluster {
             controller,
             map,
             now,
+            clock_lead_us: 0,
             silent_nodes,
+            hung_workers: BTreeSet::new(),
+            stalled_nodes: BTreeSet::new(),
             starting_nodes,
             loads,
             backlog_counts,
@@ -105,6 +115,7 @@ impl TestCluster {
             lost_nodes: Vec::new(),
             copy_duration_s: 0,
             copy_ages_s: BTreeMap::new(),
+            move_counts: BTreeMap::new(),
             longest_tick: Duration::ZERO,
         };
         for index in 1..node_count {
@@ -127,6 +138,8 @@ impl TestCluster {
     fn commit_map(&mut self) {
         let Some(map) = self.controller.take_changed_map() else { return };
         for (index, placement) in map.placements.iter().enumerate() {
+            let has_moved = self.map.placements.get(index).is_some_and(|old| old.version != placement.version);
+            *self.move_counts.entry(index).or_default() += u64::from(has_moved);
             let get_machine = |worker: &WorkerId| map.get_node(worker.node()).unwrap().descriptor.get_machine();
             assert!(placement.replicas.len() == 3 || index == 0 && placement.replicas.len() == 5);
             // Only a change of address can put two replicas on one machine.
@@ -142,8 +155,11 @@ impl TestCluster {
         for _ in 0..second_count {
             self.now = self.now + Duration::from_secs(1);
             let nodes = self.map.members().filter(|node| !self.silent_nodes.contains(&node.id));
-            let mut reports: BTreeMap<_, _> =
-                nodes.flat_map(|node| node.workers()).map(|id| (id, Vec::new())).collect();
+            let mut reports: BTreeMap<_, _> = nodes
+                .flat_map(|node| node.workers())
+                .filter(|id| !self.hung_workers.contains(id))
+                .map(|id| (id, Vec::new()))
+                .collect();
             for (shard, placement) in self.map.shards() {
                 let running: Vec<_> = placement.replicas.iter().filter(|id| reports.contains_key(id)).collect();
                 if running.len() > placement.replicas.len() / 2 {
@@ -175,7 +191,7 @@ impl TestCluster {
                     incarnation: worker.0.into(),
                     map_position: self.map.position(),
                     disk: (!self.starting_nodes.contains(&worker.node())).then(Default::default),
-                    is_disk_stalled: false,
+                    is_disk_stalled: self.stalled_nodes.contains(&worker.node()),
                     disk_space: self.report_disk_space(worker),
                     led_shards,
                     queueing_delay_us: self.delays_us.get(&worker.node()).copied().or(self.default_delay_us),
@@ -185,7 +201,7 @@ impl TestCluster {
                 };
                 self.controller.handle_report(worker, &report, self.now);
             }
-            self.controller.set_cluster_time(self.now.0);
+            self.controller.set_cluster_time(self.now.0 + self.clock_lead_us);
             let start = std::time::Instant::now();
             self.controller.handle_tick(self.now);
             self.longest_tick = self.longest_tick.max(start.elapsed());
@@ -387,7 +403,7 @@ fn noisy_skewed_load_moves_no_leadership_back_and_forth() {
             cluster.loads = (1..).zip(&shards).map(|(rank, &shard)| (shard, draw_load(rank) as u64)).collect();
             cluster.run_seconds(1);
         }
-        let max_move_count = cluster.map.placements.iter().map(|placement| placement.version).max();
+        let max_move_count = cluster.move_counts.values().copied().max();
         assert!(matches!(max_move_count, Some(1..=2)), "seed {seed}: a shard moved {max_move_count:?} times");
     }
 }
@@ -536,7 +552,7 @@ fn uneven_machines_and_turns_end_balanced_without_repeated_moves() {
             cluster.loads = (1..=200).map(|shard| (ShardId(shard), random.random_range(3_500..6_500))).collect();
             cluster.run_seconds(1);
         }
-        let max_move_count = cluster.map.placements.iter().map(|placement| placement.version).max();
+        let max_move_count = cluster.move_counts.values().copied().max();
         assert!(max_move_count <= Some(1), "seed {seed}: a shard moved {max_move_count:?} times");
         // The mean is about 7.6, and the initial maximum is up to twice that.
         let cost = get_max_cost(&cluster);

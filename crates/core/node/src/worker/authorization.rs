@@ -83,8 +83,11 @@ impl Worker {
         let ClientRequest { client, request_id, token_hash, ref request } = client_request;
         let needs_join_token = matches!(
             request,
-            OperatorRequest::Control(ControlRequest::Join(_) | ControlRequest::ChangeAddress { .. })
-                | OperatorRequest::ConfirmJoin { .. }
+            OperatorRequest::Control(
+                ControlRequest::Join(_)
+                    | ControlRequest::ChangeAddress { .. }
+                    | ControlRequest::ChangeAddressAfter { .. }
+            ) | OperatorRequest::ConfirmJoin { .. }
                 | OperatorRequest::CheckVersions(_)
                 | OperatorRequest::DeclareLost { .. }
                 | OperatorRequest::VouchForDisk { .. }

@@ -3,7 +3,7 @@
 use kenvat_control::{Controller, DiskReport, LeaderReport, WorkerReport};
 use kenvat_protocol::client::ClientResponse;
 use kenvat_protocol::cluster::ClusterMap;
-use kenvat_protocol::codec::{Reader, encode_value};
+use kenvat_protocol::codec::{Reader, decode_value, encode_value};
 use kenvat_protocol::events::{Actor, AdministrativeEvent, create_event_key, read_events};
 use kenvat_protocol::operator::{ControlRequest, OperatorError, OperatorResponse};
 use kenvat_protocol::replica_storage::ReplicaStorage;
@@ -19,8 +19,9 @@ use super::map_forks::continues_map;
 use crate::control_leader::{ControlAnswer, ControlLeader, Decision};
 use crate::frame::{Content, ControlMessage, LinkMessage, WorkerMessage};
 
-/// The control group's only key besides those of its events.
 const CLUSTER_MAP_KEY: StateKey = StateKey::new(1, [0; 3]);
+/// Holds the controller's [`kenvat_control::Checkpoint`], from format version 5.
+const CHECKPOINT_KEY: StateKey = StateKey::new(1, [1, 0, 0]);
 
 impl Worker {
     /// Has the control group log `event`, once it is available. A repeat of `event` is ignored.
@@ -49,6 +50,9 @@ impl Worker {
             controller.resume_from_map(self.cluster_map().clone(), now);
         } else if self.cluster_map().version > map.version {
             controller.resume_from_map(ClusterMap { version: self.cluster_map().version, ..map.clone() }, now);
+        }
+        if let Some(encoded) = self.storage.read_state(ShardId::CONTROL, CHECKPOINT_KEY)? {
+            controller.restore_checkpoint(decode_value(&encoded)?);
         }
         let seed = self.incarnation ^ self.clock.unix_time_us ^ now.0.rotate_left(32);
         controller.begin_leadership(ChaCha12Rng::seed_from_u64(seed).random_range(1..=u32::MAX));
@@ -87,6 +91,9 @@ impl Worker {
         let mut batch = WriteBatch::default();
         if let Some(map) = &proposal.map {
             batch.put(CLUSTER_MAP_KEY, &encode_value(&StoredMap::new(map)));
+        }
+        if let Some(checkpoint) = &proposal.checkpoint {
+            batch.put(CHECKPOINT_KEY, &encode_value(checkpoint));
         }
         for (index, event) in (0..).zip(&proposal.events) {
             batch.put(create_event_key((time_us, proposal.batch.0 << 16 | index)), &encode_value(event));
@@ -188,7 +195,7 @@ impl Worker {
             incarnation: self.replicator.epoch().0,
             map_position: self.router.map().position(),
             disk: self.replicator.has_started().then(|| self.storage.get_disk_id()),
-            is_disk_stalled: self.replicator.is_disk_stalled(),
+            is_disk_stalled: self.replicator.is_disk_stalled() || self.storage.is_disk_failing(),
             disk_space: DiskReport {
                 spare_bytes: self.disk_reports.own_spare_bytes,
                 refused_shards: self.replicator.list_refused_shards(),

@@ -12,6 +12,13 @@ const RELEASE_DELAY: Duration = Duration::from_secs(5);
 
 impl Worker {
     pub(super) fn release_rebuilt_files(&mut self) {
+        // A failing disk never has its replicas for the whole delay.
+        if self.storage.has_kept_files()
+            && self.storage.is_disk_failing()
+            && self.replicator.has_sources_for_all_replicas()
+        {
+            self.storage.release_kept_files();
+        }
         if !self.storage.has_kept_files() || !self.has_rebuilt_replicas() && !self.needs_space_for_copies() {
             self.rebuilt_since = None;
         } else if self.clock.now - *self.rebuilt_since.get_or_insert(self.clock.now) >= RELEASE_DELAY {

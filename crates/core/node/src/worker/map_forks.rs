@@ -48,11 +48,21 @@ fn revives_token(map: &ClusterMap, known_map: &ClusterMap) -> bool {
     get_token_order(map) < get_token_order(known_map)
 }
 
-/// Returns whether a group that has `placement` in one history has never completed the move of `known` in another.
-fn lacks_move(placement: &Placement, known: &Placement) -> bool {
+/// Returns whether the group of `shard` in the history of `map` has never completed the move that `known_map` shows.
+fn lacks_move(shard: ShardId, map: &ClusterMap, known_map: &ClusterMap) -> bool {
+    let (Some(placement), Some(known)) = (map.get_placement(shard), known_map.get_placement(shard)) else {
+        return false;
+    };
     let is_same_target = (placement.version, &placement.replicas) == (known.version, &known.replicas);
     let has_other_target = placement.version == known.version && known.reached_version == known.version;
-    !is_same_target && (placement.reached_version < known.reached_version || has_other_target)
+    let is_behind = placement.reached_version < known.reached_version;
+    !is_same_target && (is_behind || has_other_target || is_move_abandoned(map, known_map, known))
+}
+
+/// Returns whether the last completed move of `known`, a placement of `known_map`, was decided after the history of `map` branched off.
+fn is_move_abandoned(map: &ClusterMap, known_map: &ClusterMap, known: &Placement) -> bool {
+    let position = known_map.lineage.get_position(known.reached_version);
+    position.leadership_id != 0 && !map.lineage.agrees_with(position)
 }
 
 impl Worker {
@@ -81,9 +91,8 @@ impl Worker {
         }
         let dropped_shards = (map.shard_count() + 1..=self.cluster_map().shard_count()).map(ShardId);
         // The drained node of a move has erased its replicas, so its map may be the only evidence of the later turns.
-        let is_rolled_back = |&(shard, placement): &(ShardId, &Placement)| {
-            let known_placement = self.cluster_map().get_placement(shard);
-            shard != ShardId::CONTROL && known_placement.is_some_and(|known| lacks_move(placement, known))
+        let is_rolled_back = |&(shard, _): &(ShardId, &Placement)| {
+            shard != ShardId::CONTROL && lacks_move(shard, &map, self.cluster_map())
         };
         let rolled_back_replicas: Vec<_> = (map.shards().filter(is_rolled_back))
             .flat_map(|(shard, placement)| placement.members().map(move |member| (shard, member)))

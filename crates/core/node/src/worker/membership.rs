@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use kenvat_protocol::client::{ClientResponse, NodeEndpoint};
+use kenvat_protocol::client::{ClientAddress, ClientResponse, NodeEndpoint};
 use kenvat_protocol::cluster::{ClusterMap, NodeState, Placement};
 use kenvat_protocol::codec::{DecodeError, Reader, encode_value};
 use kenvat_protocol::eras::{ERA_TERM_COUNT, ERA_VERSION_COUNT};
+use kenvat_protocol::operator::OperatorResponse;
 use kenvat_protocol::replica_storage::{ReplicaStorage, WriteSequence};
 use kenvat_protocol::stored_map::{StoredMap, read_map};
 use kenvat_protocol::topology::Topology;
@@ -22,6 +23,14 @@ use crate::routing::FOUNDING_WORKER;
 /// The cluster map and the worker's `lost_nodes`. After each is the generation of the administrator token that
 /// has declared it in a version before 0.4.0, and otherwise `u64::MAX`.
 type StoredMembership = (ClusterMap, Vec<(NodeId, u64)>);
+
+/// A declaration of lost `nodes` that takes effect once `write` is durable.
+pub(super) struct Declaration {
+    write: WriteSequence,
+    nodes: Vec<NodeId>,
+    /// The client and the id of the operator's request.
+    request: Option<(ClientAddress, u64)>,
+}
 
 pub(super) fn read_worker_record(storage: &Storage) -> Result<(StoredMembership, FencingRecord), DecodeError> {
     let Some(record) = storage.worker_record() else { return Ok(Default::default()) };
@@ -113,8 +122,12 @@ impl Worker {
         }
     }
 
-    /// Fences `nodes`, and holds back all output until that is stored. Returns the reason for a refusal, which fences none.
-    pub(super) fn declare_lost(&mut self, nodes: &[NodeId]) -> Result<(), String> {
+    /// Stores that `nodes` are lost, and then fences them and answers `request`. Returns the reason for a refusal, which fences none.
+    pub(super) fn declare_lost(
+        &mut self,
+        nodes: &[NodeId],
+        request: Option<(ClientAddress, u64)>,
+    ) -> Result<(), String> {
         if let Some(node) = self.find_needed_control_node(nodes) {
             return Err(format!(
                 "without node {node} the control group would have one replica, and could admit no new node; start node \
@@ -122,9 +135,20 @@ impl Worker {
             ));
         }
         self.lost_nodes.extend(nodes);
-        nodes.iter().for_each(|&node| self.fence_node(node));
-        self.output_barrier = self.save_membership();
+        let write = self.save_membership();
+        self.unstored_declarations.push_back(Declaration { write, nodes: nodes.to_vec(), request });
         Ok(())
+    }
+
+    /// Must be called at every tick. A worker whose disk hangs thus acts on no declaration, and goes on answering its peers.
+    pub(super) fn apply_stored_declarations(&mut self) {
+        let durable_write = self.storage.get_durable_sequence();
+        while let Some(declaration) = self.unstored_declarations.pop_front_if(|next| next.write <= durable_write) {
+            declaration.nodes.into_iter().for_each(|node| self.fence_node(node));
+            if let Some((client, request_id)) = declaration.request {
+                self.send_operator_result(client, request_id, Ok(OperatorResponse::Done));
+            }
+        }
     }
 
     /// A peer that was down or has lost its disk would otherwise wait for the lost nodes, and the control group with it.
@@ -136,7 +160,8 @@ impl Worker {
 
     pub(super) fn adopt_declaration(&mut self, node: NodeId) {
         if !self.fenced_nodes.contains(&node)
-            && let Err(reason) = self.declare_lost(&[node])
+            && !self.lost_nodes.contains(&node)
+            && let Err(reason) = self.declare_lost(&[node], None)
         {
             tracing::warn!(worker = %self.id, %node, reason, "ignoring a peer's declaration of a lost node");
         }
@@ -145,7 +170,7 @@ impl Worker {
     /// Returns one of `lost_nodes` with a replica of the control group, if they leave it fewer than two that are not fenced. Such a group could
     /// never remove the lost nodes, nor give an id to their replacements.
     fn find_needed_control_node(&self, lost_nodes: &[NodeId]) -> Option<NodeId> {
-        let mut nodes = &list_control_nodes(self.cluster_map()) - &self.fenced_nodes;
+        let mut nodes = &list_control_nodes(self.cluster_map()) - &(&self.fenced_nodes | &self.lost_nodes);
         let last_lost_node = nodes.extract_if(.., |node| lost_nodes.contains(node)).last();
         last_lost_node.filter(|_| nodes.len() < MIN_VOTER_COUNT)
     }

@@ -159,6 +159,7 @@ pub struct Worker {
     own_events: Vec<(EventKey, AdministrativeEvent)>,
     /// The nodes that were declared lost on this worker.
     lost_nodes: BTreeSet<NodeId>,
+    unstored_declarations: std::collections::VecDeque<membership::Declaration>,
     token_lease: TokenLease,
     /// Where this process listens, which differs from the map's address until a change has committed.
     address: Option<String>,
@@ -234,6 +235,7 @@ impl Worker {
             fenced_nodes: BTreeSet::new(),
             own_events: Vec::new(),
             lost_nodes: BTreeSet::new(),
+            unstored_declarations: Default::default(),
             token_lease: TokenLease::default(),
             address: None,
             reclaims_address: false,
@@ -466,6 +468,7 @@ impl Worker {
         self.release_rebuilt_files();
         self.handle_archive_tick();
         self.stop_rolled_back_replicas();
+        self.apply_stored_declarations();
         if now - self.last_report_at >= self.options.control.report_interval || self.leads_uninitialized_shard() {
             self.retry_stopped_shards();
             self.start_report();

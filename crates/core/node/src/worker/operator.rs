@@ -159,7 +159,10 @@ impl Worker {
             }
             OperatorRequest::DeclareLost { nodes, .. } => match nodes.iter().find(|&&id| map.get_node(id).is_none()) {
                 Some(&unknown_node) => refuse_node(unknown_node),
-                None => self.declare_lost(&nodes).map(|()| OperatorResponse::Done).map_err(OperatorError::Refused),
+                None => match self.declare_lost(&nodes, Some((client, request_id))) {
+                    Ok(()) => return,
+                    Err(reason) => Err(OperatorError::Refused(reason)),
+                },
             },
             OperatorRequest::VouchForDisk { incarnation, .. } if incarnation != self.incarnation => {
                 Err(OperatorError::Refused(format!("node {} has restarted during the command", self.id.node())))

@@ -631,3 +631,15 @@ fn leadership_that_awaits_a_busy_group_starts_before_its_next_job() {
     worker.release_output_early(cluster.clock);
     assert!(worker.led_shards.contains_key(&SHARD));
 }
+
+#[test]
+fn disk_that_loses_one_copy_after_another_keeps_none_and_counts_as_failing() {
+    let mut cluster = Cluster::start_workers();
+    for discard_count in 1..=5 {
+        let worker = &mut cluster.workers[2];
+        worker.replicator.repair_replica(SHARD, cluster.clock.now, &mut worker.storage);
+        cluster.run_for_ms(2_000);
+        let storage = &cluster.workers[2].storage;
+        assert_eq!([storage.is_disk_failing(), !storage.has_kept_files()], [discard_count >= 3; 2]);
+    }
+}

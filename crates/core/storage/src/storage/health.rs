@@ -1,6 +1,6 @@
 //! Damage, alarms, a full disk and fatal errors.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kenvat_protocol::state::StateError;
@@ -13,6 +13,11 @@ const MAX_ALARM_COUNT: usize = 16;
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Longer than the retry delay, so that the alarm stays on while the disk stays full.
 const DISK_FULL_ALARM_DURATION: Duration = Duration::from_secs(3);
+/// A disk is failing once this many copies of one shard were discarded, each within [`DISCARD_WINDOW`] of the one before.
+const MAX_DISCARD_COUNT: u32 = 3;
+const DISCARD_WINDOW: Duration = Duration::from_secs(60);
+/// It then counts as failing for this long, since a disk without replicas shows no damage.
+const FAILURE_DURATION: Duration = Duration::from_secs(600);
 
 struct Alarm {
     text: String,
@@ -25,6 +30,10 @@ struct Alarm {
 pub struct Health {
     alarms: VecDeque<Alarm>,
     pub damage_count: u64,
+    last_tick_time: Timestamp,
+    /// The number of each shard's recent discards, and the time of the last.
+    discards: BTreeMap<ShardId, (u32, Timestamp)>,
+    failing_until: Timestamp,
     damaged_replicas: BTreeSet<ShardId>,
     unreported_replicas: BTreeSet<ShardId>,
     /// While it is set, no job that needs free space starts.
@@ -37,6 +46,8 @@ pub struct Health {
 
 impl Health {
     pub fn handle_tick(&mut self, now: Timestamp) {
+        self.last_tick_time = now;
+        self.discards.retain(|_, (_, time)| now - *time <= DISCARD_WINDOW);
         self.alarms.retain_mut(|alarm| now - *alarm.start.get_or_insert(now) < alarm.duration);
         self.disk_full_retry_time.take_if(|retry_time| *retry_time <= now);
     }
@@ -68,6 +79,18 @@ impl Health {
             self.unreported_replicas.insert(shard);
             self.report_lost_replica(shard, error);
         }
+    }
+
+    pub fn record_discard(&mut self, shard: ShardId) {
+        let (count, time) = self.discards.entry(shard).or_default();
+        (*count, *time) = (*count + 1, self.last_tick_time);
+        if *count >= MAX_DISCARD_COUNT {
+            self.failing_until = self.last_tick_time + FAILURE_DURATION;
+        }
+    }
+
+    pub fn is_disk_failing(&self) -> bool {
+        self.last_tick_time < self.failing_until
     }
 
     pub fn is_damaged(&self, shard: ShardId) -> bool {

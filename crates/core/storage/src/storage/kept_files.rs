@@ -79,6 +79,11 @@ impl Storage {
         self.kept_files.incidents.iter().any(|incident| incident.replica.is_none())
     }
 
+    /// Returns whether one copy after another has been unreadable, so that further copies would only fill the disk.
+    pub fn is_disk_failing(&self) -> bool {
+        self.health.borrow().is_disk_failing()
+    }
+
     /// Deletes the files of discarded replicas. Call it once every replica is rebuilt, or is intact on two peers.
     pub fn release_kept_files(&mut self) {
         tracing::info!("deleting the files of the discarded replicas, which are intact elsewhere");

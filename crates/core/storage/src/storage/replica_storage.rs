@@ -200,6 +200,7 @@ impl ReplicaStorage for Storage {
 
     fn discard_damaged_replica(&mut self, shard: ShardId) {
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        self.health.get_mut().record_discard(shard);
         let tables = std::mem::take(&mut replica.store.tables);
         self.kept_files.record_removal(shard, replica.get_last_position(), &mut self.log);
         self.kept_files.save_incidents(&mut self.log);

@@ -227,9 +227,9 @@ fn empty_disk_does_not_rejoin_through_a_superseded_voter_that_alone_answers() {
     wake_replaced_voter_beside_an_empty_disk(Duration::from_secs(5));
 }
 
-/// Takes a snapshot of node index 2, lets it commit with node index 0 alone, and resumes the snapshot. If
+/// Takes a snapshot of node index 2, lets it commit with node index 0 alone, and resumes the snapshot `delay_s` later. If
 /// `is_witness_cut_off`, node index 0 is then cut off, so that the snapshot meets only the node that missed those commits.
-fn resume_snapshot(seed: u64, is_clock_restored: bool, is_witness_cut_off: bool) {
+fn resume_snapshot(seed: u64, is_clock_restored: bool, is_witness_cut_off: bool, delay_s: u64) {
     // A worker cannot be cloned, but a run with the same seed reaches the same state.
     let snapshot = RefCell::new(None);
     run_script_with_seed(3, seed, async |simulation| {
@@ -246,7 +246,7 @@ fn resume_snapshot(seed: u64, is_clock_restored: bool, is_witness_cut_off: bool)
         let (snapshot_time, mut snapshot) = (simulation.now(), snapshot.take().expect("the first run took it"));
         isolate_nodes(&mut simulation.cluster.borrow_mut(), [1].into(), Timestamp::MAX);
         workloads[0].run_probe().await?;
-        sleep_seconds(simulation, 3).await;
+        sleep_seconds(simulation, delay_s).await;
         {
             let cluster = &mut *simulation.cluster.borrow_mut();
             cluster.network.partitions.clear();
@@ -273,17 +273,23 @@ fn resume_snapshot(seed: u64, is_clock_restored: bool, is_witness_cut_off: bool)
 
 #[test]
 fn resumed_snapshot_exits_when_it_meets_a_peer_that_saw_its_future() {
-    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, false, false));
+    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, false, false, 3));
 }
 
 #[test]
 fn resumed_snapshot_makes_no_quorum_with_a_peer_that_was_cut_off() {
-    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, true, true));
+    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, true, true, 3));
 }
 
 #[test]
 fn snapshot_with_an_advanced_clock_makes_no_quorum_with_a_peer_that_was_cut_off() {
-    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, false, true));
+    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, false, true, 3));
+}
+
+#[test]
+#[should_panic(expected = "check: Durability")]
+fn known_issue_snapshot_that_is_resumed_at_once_makes_no_quorum_with_a_peer_that_was_cut_off() {
+    (0..SEED_COUNT).for_each(|seed| resume_snapshot(seed, false, true, 0));
 }
 
 /// Runs node indexes 0 and 1 on empty directories, and requires every replica to wait and to name them.

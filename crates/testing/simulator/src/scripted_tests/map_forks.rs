@@ -13,7 +13,7 @@ use super::membership::send_control_request;
 use super::run_script_with_seed;
 use crate::cluster::Cluster;
 use crate::faults::isolate_nodes;
-use crate::scenario::form_cluster;
+use crate::scenario::{form_cluster, set_up_workloads};
 use crate::simulation::Simulation;
 
 /// Five of them are in the control group.
@@ -172,6 +172,34 @@ fn rolled_back_control_group_continues_from_the_map_of_the_other_nodes() {
 /// The drained node has erased its replicas, so its map is the only evidence of the later state.
 #[test]
 fn returning_map_stops_the_shards_that_were_rolled_back_to_before_a_move() {
+    return_map_with_a_move(0);
+}
+
+#[test]
+fn returning_map_stops_a_rolled_back_shard_that_has_since_completed_more_moves() {
+    return_map_with_a_move(2);
+}
+
+#[test]
+#[should_panic(expected = "the shard serves a rolled-back state")]
+fn known_issue_shard_whose_voters_were_all_rolled_back_does_not_serve() {
+    run_script_with_seed(3, 0, async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        simulation.sleep(Duration::from_secs(5)).await;
+        let directories = Vec::from_iter((0..3).map(|index| copy_directory(simulation, index)));
+        workloads[0].run_probe().await?;
+        simulation.is_history_reset.set(true);
+        directories.iter().for_each(|directory| restore_directory(simulation, directory));
+        for _ in 0..100 {
+            assert!(!has_leader(&simulation.cluster.borrow(), ShardId(1)), "the shard serves a rolled-back state");
+            simulation.sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
+    });
+}
+
+/// Shard 1 moves a replica and is rolled back. It then moves `later_move_count` replicas, before the map of the first move returns.
+fn return_map_with_a_move(later_move_count: usize) {
     run_script_with_seed(NODE_COUNT, 0, async |simulation| {
         start_cluster(simulation).await;
         let node = add_drained_node(simulation).await;
@@ -181,10 +209,19 @@ fn returning_map_stops_the_shards_that_were_rolled_back_to_before_a_move() {
         send_control_request(simulation, request).await;
         simulation.sleep(Duration::from_secs(20)).await;
         assert!(get_map(simulation).placements[1].reached_version > map.placements[1].version);
-        let abandoned_directory = copy_directory(simulation, NODE_COUNT);
+        let (abandoned_directory, abandoned_map) = (copy_directory(simulation, NODE_COUNT), get_map(simulation));
         directories.iter().for_each(|directory| restore_directory(simulation, directory));
         simulation.is_history_reset.set(true);
         simulation.sleep(Duration::from_secs(5)).await;
+        for _ in 0..later_move_count {
+            let node = get_map(simulation).placements[1].replicas[0].node();
+            cordon_repeatedly(simulation, node).await;
+            let request = ControlRequest::SetDraining { node, is_draining: true, map_version: u64::MAX };
+            send_control_request(simulation, request).await;
+            simulation.sleep(Duration::from_secs(8)).await;
+        }
+        let abandoned_version = abandoned_map.placements[1].reached_version;
+        assert_eq!(get_map(simulation).placements[1].reached_version > abandoned_version, later_move_count > 0);
         assert!(has_leader(&simulation.cluster.borrow(), ShardId(1)));
 
         simulation.expects_fork.set(true);

@@ -1,8 +1,10 @@
 //! Nodes that join, or are lost, at the worst moment.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use kenvat_protocol::cluster::NodeDescriptor;
 use kenvat_protocol::operator::{ControlRequest, OperatorRequest};
 use kenvat_protocol::problem::{Alarm, ProblemKind};
@@ -234,5 +236,52 @@ fn replicas_leave_a_node_whose_disk_stays_stalled() {
         simulation.cluster.borrow_mut().nodes[2].is_decommissioned = true;
         simulation.cluster.borrow_mut().stop_node(2, true);
         workloads[0].run_probe().await
+    });
+}
+
+#[test]
+fn node_whose_disk_is_stalled_still_answers_after_a_declaration() {
+    run_script(5, async |simulation| {
+        form_cluster(simulation).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        let (lost_node, workers) = {
+            let cluster = &mut *simulation.cluster.borrow_mut();
+            destroy_node(cluster, 4);
+            cluster.nodes[1].disk_stalled_until = Timestamp::MAX;
+            let find_worker = |index: usize| cluster.nodes[index].list_workers().next().expect("it has joined");
+            (cluster.nodes[4].id.expect("it has joined"), [0, 1].map(find_worker))
+        };
+        let declare_lost = |worker| {
+            simulation
+                .send_operator_request(JOIN_SECRET, OperatorRequest::DeclareLost { worker, nodes: vec![lost_node] })
+        };
+        let sleep = pin!(simulation.sleep(Duration::from_secs(3)));
+        let is_confirmed = matches!(select(pin!(declare_lost(workers[1])), sleep).await, Either::Left((Ok(_), _)));
+        assert!(!is_confirmed, "the worker has confirmed a declaration that it has not stored");
+        declare_lost(workers[0]).await.expect("the request is valid");
+        let request = OperatorRequest::GetWorkerStatus { worker: workers[1] };
+        simulation.send_operator_request(JOIN_SECRET, request).await.expect("the worker answers");
+        Ok(())
+    });
+}
+
+#[test]
+fn control_leader_in_a_crash_loop_postpones_no_rebuild() {
+    run_script_with_seed(6, 0, async |simulation| {
+        form_cluster(simulation).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        simulation.sleep(Duration::from_secs(10)).await;
+        let get_map = || simulation.cluster.borrow().find_newest_map().expect("nodes run").clone();
+        let find_node_index = |worker| simulation.cluster.borrow().find_node_index(worker).expect("it has joined");
+        let lost_worker = get_map().placements[0].replicas[2];
+        let lost_index = find_node_index(lost_worker);
+        destroy_node(&mut simulation.cluster.borrow_mut(), lost_index);
+        for _ in 0..4 {
+            simulation.sleep(Duration::from_secs(20)).await;
+            let leader_index = find_node_index(get_map().placements[0].replicas[0]);
+            simulation.cluster.borrow_mut().stop_node(leader_index, true);
+        }
+        assert!(get_map().placements.iter().all(|placement| !placement.replicas.contains(&lost_worker)));
+        Ok(())
     });
 }
