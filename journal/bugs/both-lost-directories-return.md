@@ -11,3 +11,6 @@ from which a shard must recover by itself.
 **Test.** `known_issue_two_lost_directories_that_return_without_the_survivor_serve_nothing` is expected to fail.
 
 **Closed** with the [salvage](../salvage.md). The new cluster has another id and certificate authority, so old directories reach neither it nor its clients. Test: `lost_directories_that_return_reach_neither_the_new_cluster_nor_its_clients`.
+
+**What remains.** Two such nodes still serve a client that trusts the old cluster, or a certificate that both clusters present. A salvage runs because their disks are out of reach, so it can leave no mark on them, and
+the node that it has marked does not start. `known_issue_lost_nodes_that_return_after_a_salvage_serve_no_old_client` shows it.

@@ -21,3 +21,5 @@ was made, and those from before the lost period must keep working. `known_issue_
 shows it. An upgrade to a rebuilt module protects the objects that are created afterwards.
 
 **Closed** with the [salvage](../salvage.md). A forced one suspends the contracts of damaged shards whose modules do not promise to follow `id_epoch`. Test: `reference_to_a_lost_object_or_vat_reaches_no_new_one`.
+
+If the operator resumes such a contract, the id recurs, for the reason above: `known_issue_resumed_old_contract_gives_no_new_object_the_id_of_a_lost_one`.

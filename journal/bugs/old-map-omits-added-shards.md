@@ -17,3 +17,6 @@ that does not exist would wait for ever.
 
 **Cost.** Those calls now wait until the worker has a route to the added shard. One new key, and one new request between
 kernels.
+
+**What remains.** `known_issue_shard_without_evidence_of_an_added_shard_does_not_refuse_its_id`. A fix is possible, but was not built: such a call would have to wait until the control group has confirmed
+the number of shards, as a token does, and the calls behind it would have to keep their order.

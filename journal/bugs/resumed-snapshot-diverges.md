@@ -30,3 +30,10 @@ generation id was available to build that on.
 `known_issue_snapshot_with_an_advanced_clock_makes_a_quorum_with_a_peer_that_was_cut_off` shows two leaders in one term.
 
 **Closed.** A pause of over 2 s now counts as a restart ([forks](../forks.md)). `snapshot_with_an_advanced_clock_makes_no_quorum_with_a_peer_that_was_cut_off` tests it. A resumption within 2 s is a limit of the fault model.
+
+## Within 2 s
+
+This stays open, as `known_issue_snapshot_that_is_resumed_at_once_makes_no_quorum_with_a_peer_that_was_cut_off`. Let B be cut off, and C meet it while A is unreachable. In one
+history C was paused for a second. In the other it committed with A, and was then reset to its snapshot. The memories and disks of B and C are the same in both, and so is their link,
+which a second of silence does not close. So any rule that stops the second history stops the first, which is a short pause and a failover. A lower limit than 2 s only moves
+the boundary, and turns each scheduling delay above it into a wait for A. A generation id of the hypervisor would be evidence, but a process cannot rely on having one.

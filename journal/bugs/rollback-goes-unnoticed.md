@@ -26,3 +26,6 @@ to a peer waits for that round trip. An unavailable peer is probed every 400 ms.
 
 **What remains.** Ids are not skipped if the lost period left no trace on any channel, nor before the peer that shows
 the loss has answered. Until then nothing distinguishes the rollback from a restart, and a skip at every restart would use up the ids.
+
+If all disks of a cluster return to one time, no byte differs from a restart at that time, so no rule can refuse the one and permit the other.
+`known_issue_shard_whose_voters_were_all_rolled_back_does_not_serve` shows it.

@@ -14,5 +14,8 @@ the first cluster runs, and the operator may start anew. A field in the profile 
 **Test.** `rolled_back_founder_forms_no_second_cluster_with_other_nodes` failed before. It then failed once under load: the record
 came from a map that was read before the last nodes had joined. The command now reads the map again after the formation.
 
-**What remains.** A profile without that file has no evidence, and neither has any reachable node: this is exactly a first formation.
-Running the command once on a formed cluster writes the file.
+**A second source.** Without that file, the command now uses the addresses that `kenvat status` has cached for the cluster's certificate authority. `status` caches them only for a formed
+cluster. Test: `rolled_back_founder_forms_no_second_cluster_for_an_operator_who_has_seen_the_first`.
+
+**What remains.** A machine with neither file has no evidence, and neither has any reachable node: this is exactly a first formation. A file that permits the first formation, and is deleted by it, would be
+copied with the profile. `known_issue_rolled_back_founder_forms_no_second_cluster_without_any_local_file` shows it.

@@ -24,3 +24,7 @@ with a third node does not help either, because A cannot reach that node.
 **Cost.** A restart in a group with two voters takes up to 300 ms longer, unless the third node refuses connections.
 
 **Closed.** An empty voter now awaits every member, so its successor has registered with the third replica ([forks](../forks.md)). `empty_disk_does_not_rejoin_through_a_superseded_voter_that_alone_answers` tests it. With an old disk in place of an empty one, it is a limit of the fault model.
+
+**The old disk** stays open, as the model check `known_issue_two_voters_are_safe_if_the_duplicate_or_the_other_voter_starts_from_an_old_disk`. A on its old disk and B's woken process
+are exactly as after a restart of A while the third replica is down, and every trace of B' is on the two lost disks. The control group could record B', but in a cluster of three it has the same two
+voters. In a larger one that would work, if each rejoin of two voters waited for the control group; this was not built.

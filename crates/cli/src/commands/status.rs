@@ -101,11 +101,13 @@ pub async fn run(Arguments { shards, wait, connection }: Arguments, output: Outp
     let wait_result = connection.limit_duration(poll_health, "the cluster is not known to be healthy").await;
     drop(progress);
     if let Some(health) = last_result.transpose()? {
-        // The cache is optional, and the home directory may be read-only.
-        _ = known_nodes::save_addresses(
-            &profile,
-            &Vec::from_iter(health.nodes.iter().map(|node| node.address.clone())),
-        );
+        // The cache is optional, and the home directory may be read-only. `cluster form` takes it as evidence of a formation.
+        if !health.shards.is_empty() {
+            _ = known_nodes::save_addresses(
+                &profile,
+                &Vec::from_iter(health.nodes.iter().map(|node| node.address.clone())),
+            );
+        }
         let waited_s = wait.map(|_| start.elapsed().as_secs_f64());
         let footer = waited_s.map(|waited_s| format!("\n\nWaited {waited_s:.1} s.")).unwrap_or_default();
         output.print_result(&StatusResult { waited_s, health: &health }, format_health(&health, shards) + &footer)?;

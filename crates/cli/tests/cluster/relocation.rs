@@ -209,12 +209,16 @@ async fn outdated_seed_gives_away_the_id_of_no_lost_or_moved_node() -> Result<()
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn rolled_back_founder_forms_no_second_cluster_with_other_nodes() -> Result<()> {
+/// The operator's machine loses `removed_paths`, which are relative to the cluster's directory.
+async fn form_rolled_back_founder(removed_paths: &[&str]) -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let (cluster, founder) = (&fixture.cluster, fixture.find_node(NodeId::FOUNDER));
     let counter = fixture.spawn_vat(COUNTER, None).await?;
     assert_eq!(call_method(&counter, "add", json!([5])).await?, 5);
+    fixture.wait_until_healthy()?;
+    for path in removed_paths.iter().map(|path| cluster.directory().join(path)) {
+        fs::rename(&path, path.with_added_extension("removed"))?;
+    }
     cluster.stop_nodes(0..3)?;
     cluster.wipe_node(founder)?;
     fs::create_dir(cluster.get_data_directory(founder))?;
@@ -227,7 +231,9 @@ async fn rolled_back_founder_forms_no_second_cluster_with_other_nodes() -> Resul
     };
     let _new_nodes = [start_new_node(2)?, start_new_node(3)?];
     fixture.wait_for_status_text("3 of 3 nodes have joined").await?;
-    fixture.build_admin_command("cluster form").assert_fails_with("was already formed");
+    let output = fixture.build_admin_command("cluster form").output()?;
+    assert!(!output.status.success(), "a second cluster is formed");
+    assert!(String::from_utf8(output.stderr)?.contains("was already formed"));
 
     (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
     fixture.wait_for_status_text("healthy; 5 of 5 nodes are reachable").await?;
@@ -381,4 +387,23 @@ async fn other_machines_at_the_addresses_of_moving_nodes_get_new_ids() -> Result
 #[should_panic(expected = "a moved node is superseded")]
 async fn known_issue_unnamed_machines_at_the_addresses_of_moving_nodes_get_new_ids() {
     assert!(move_nodes_whose_addresses_are_reused(["", ""]).await.unwrap(), "a moved node is superseded");
+}
+
+const FORMATION_RECORD_PATH: &str = "credentials/admin.toml.formed";
+const KNOWN_NODES_PATH: &str = "known-nodes";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rolled_back_founder_forms_no_second_cluster_with_other_nodes() -> Result<()> {
+    form_rolled_back_founder(&[KNOWN_NODES_PATH]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn rolled_back_founder_forms_no_second_cluster_for_an_operator_who_has_seen_the_first() -> Result<()> {
+    form_rolled_back_founder(&[FORMATION_RECORD_PATH]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "a second cluster is formed")]
+async fn known_issue_rolled_back_founder_forms_no_second_cluster_without_any_local_file() {
+    form_rolled_back_founder(&[FORMATION_RECORD_PATH, KNOWN_NODES_PATH]).await.unwrap();
 }

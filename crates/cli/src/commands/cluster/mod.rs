@@ -182,11 +182,12 @@ pub(super) async fn wait_for_formation(connection: &ConnectionArguments, output:
     let operator = connection.connect_operator()?;
     let progress = output.start_progress("Waiting for the founding node", None);
     let profile_path = connection.find_profile_path(Authority::Administrator)?;
+    let known_addresses = crate::known_nodes::load_addresses(&connection.load_profile(Authority::Administrator)?.0);
     let request_formation = async {
         loop {
             let result = match operator.get_cluster_map().await {
                 Ok((_, map)) => {
-                    check_formation_record(&profile_path, &map)?;
+                    check_formation_record(&profile_path, known_addresses.clone(), &map)?;
                     operator.send_request(OperatorRequest::Control(ControlRequest::Form)).await.map(|_| map)
                 }
                 Err(error) => Err(error),

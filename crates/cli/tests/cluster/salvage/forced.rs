@@ -309,8 +309,8 @@ async fn root_shard_lists_its_lost_accounts_and_ledgers_again_before_it_creates_
     restored.wait_until_healthy().map(drop)
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn reference_to_a_lost_object_or_vat_reaches_no_new_one() -> Result<()> {
+/// Returns whether the reference to a lost object reaches a new one, once the operator has resumed its suspended contract.
+async fn lose_object_and_vat() -> Result<bool> {
     let (fixture, shard, node_indexes) = start_with_remote_shard().await?;
     let spawn_old_vat = async |shard: ShardId| {
         let options = SpawnOptions {
@@ -341,7 +341,48 @@ async fn reference_to_a_lost_object_or_vat_reaches_no_new_one() -> Result<()> {
     assert!(restored.spawn_vat(COUNTER, Some(shard)).await?.vat() > lost_vat);
     restored.build_admin_command(&format!("vat resume {}", old_vat.vat())).capture_output(true)?;
     call_vat("old", "create_cell").await?;
-    Ok(())
+    Ok(call_vat("lost-cell", "add").await.is_ok())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn reference_to_a_lost_object_or_vat_reaches_no_new_one() -> Result<()> {
+    lose_object_and_vat().await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "a new object has the id of a lost one")]
+async fn known_issue_resumed_old_contract_gives_no_new_object_the_id_of_a_lost_one() {
+    assert!(!lose_object_and_vat().await.unwrap(), "a new object has the id of a lost one");
+}
+
+/// Returns the sum of two purses with 1,000 units, after the shard of the first has lost a transfer to the second.
+async fn sum_balances_after_a_lost_debit() -> Result<u64> {
+    let (fixture, shard, node_indexes) = start_with_remote_shard().await?;
+    let source = create_ledger_on_shard(&fixture.home, shard).await?.get_treasury().await?;
+    let destination = source.get_ledger().await?.0.call_typed::<Purse>("create_purse", &(None::<u32>,)).await?;
+    fixture.home.set_reference("source", &source.0).await?;
+    fixture.home.set_reference("destination", &destination.0).await?;
+    wait_for_acknowledgments().await;
+    save_data_copies(&fixture, &node_indexes)?;
+    source.transfer(&destination, &Amount::Units(7), None).await?;
+    wait_for_acknowledgments().await;
+    roll_back_nodes(&fixture, &node_indexes)?;
+    let (restored, _) = force_salvage(&fixture).await?;
+    let mut total = 0;
+    for name in ["source", "destination"] {
+        total += call_method(&restored.home.get_reference(name).await?, "get_balance", json!([]))
+            .await?
+            .as_u64()
+            .context("no count")?;
+    }
+    Ok(total)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the purses hold 1007 of 1000 units")]
+async fn known_issue_forced_salvage_creates_no_units() {
+    let total = sum_balances_after_a_lost_debit().await.unwrap();
+    assert!(total == 1000, "the purses hold {total} of 1000 units");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -239,3 +239,33 @@ async fn lost_directories_that_return_reach_neither_the_new_cluster_nor_its_clie
         .assert_fails_with("collect each cluster into a location of its own");
     Ok(())
 }
+
+/// Returns whether two nodes that a salvage was told are lost confirm a call of the old cluster's client.
+async fn call_lost_nodes_after_a_salvage() -> Result<bool> {
+    let fixture = Fixture::start(3).await?;
+    spawn_counter(&fixture, None).await?;
+    fixture.cluster.kill_node(0)?;
+    // The others can restart without it once each group has demoted it.
+    let operator = crate::fixture::create_operator(&fixture)?;
+    wait_until(async || {
+        let statuses = operator.get_cluster_status().await?.2;
+        let has_two_members =
+            |replica: &kenvat_protocol::status::ReplicaStatus| replica.voters.len() == 2 && replica.learners.len() == 1;
+        Ok(statuses.len() == 2 && statuses.iter().flat_map(|status| &status.replicas).all(has_two_members))
+    })
+    .await?;
+    wait_for_acknowledgments().await;
+    kill_all_nodes(&fixture)?;
+    build_collect_command(&fixture, [0]).capture_output(true)?;
+    build_salvage_command(&fixture, &format!("--force {}", format_lost_nodes(&fixture, &[1, 2])))
+        .capture_output(true)?;
+    let _restored = restore_salvage(&fixture).await?;
+    (1..3).try_for_each(|node_index| fixture.cluster.restart_node(node_index))?;
+    Ok(add_to_counter(&fixture, 1).await.is_ok())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the old nodes serve")]
+async fn known_issue_lost_nodes_that_return_after_a_salvage_serve_no_old_client() {
+    assert!(!call_lost_nodes_after_a_salvage().await.unwrap(), "the old nodes serve");
+}

@@ -62,3 +62,14 @@ fn home_that_never_had_the_new_map_lists_its_ledger_on_an_added_shard() {
         harness.call::<Handle>(home, "recover_mint", &(mint,)).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "the id of an added shard is refused")]
+fn known_issue_shard_without_evidence_of_an_added_shard_does_not_refuse_its_id() {
+    let mut harness = Harness::default();
+    remove_added_shard_from_maps(&mut harness);
+    let administration = harness.administration();
+    let result = harness.call::<Data>(administration, "get_escrow", &(ADDED_SHARD.0,));
+    let is_refused = result.is_err_and(|error| format!("{error:?}").contains("is not between 1 and 2"));
+    assert!(!is_refused, "the id of an added shard is refused");
+}

@@ -292,11 +292,11 @@ fn two_voters_are_safe_with_a_replacement_and_a_wipe_only_if_an_empty_voter_awai
     assert_violation(RejoinModel { rule: Rule::EmptyVoterSkipsLearners, ..model }, KEEPS_COMMITTED_ENTRIES);
 }
 
-/// This is a limit of the fault model. A process on an old disk cannot tell that from a restart, so it awaits no learner.
+/// A process on an old disk cannot tell that from a restart, so it awaits no learner.
 #[test]
-fn two_voters_lose_entries_if_the_duplicate_or_the_other_voter_starts_from_an_old_disk() {
-    let model = RejoinModel { has_rollbacks: true, ..create_replacement_and_wipe(&[0, 1], 0) };
-    assert_violation(model, KEEPS_COMMITTED_ENTRIES);
+#[should_panic(expected = "Unexpected \"no committed entry is lost\" counterexample")]
+fn known_issue_two_voters_are_safe_if_the_duplicate_or_the_other_voter_starts_from_an_old_disk() {
+    assert_properties(RejoinModel { has_rollbacks: true, ..create_replacement_and_wipe(&[0, 1], 0) });
 }
 
 mod larger_bounds {
