@@ -11,6 +11,9 @@ and a listener missed a deposit. Without one, `read_journal` included its caller
 **Fix.** `footprint.rs` lists what each method reads and writes, and derives its order from that. Only a call that conflicts with no payment skips a verdict. The
 auditor's exceptions are gone. By the same table, `cancel_offer` no longer skips a verdict: its refund could cover an earlier debit, and it ended offers that had to fail or be funded first.
 
+Review found one more: after a failed credit, an auditor's read could reach the source before the returning amount. The entry now keeps such a call until the source has confirmed
+(`auditor_sees_the_return_of_its_callers_failed_transfer`), from format version 5 on.
+
 **Cost.** Behind a verdict, a cancel and an auditor's read wait for up to 3 s, and `set_listener` and `get_item_metadata` for the whole verdict. A caller's later calls wait for its
 `read_journal` for up to 3 s. They do not wait for an `audit`, whose totals may therefore include them.
 

@@ -85,6 +85,8 @@ pub enum PeerMessage {
     CheckMint(StepId, VatId),
     /// The answer, with the mint's epoch.
     MintChecked(StepId, VatId, u64),
+    /// From a call's entry, behind the [`StepRequest::Finish`] of a failed credit. The answer is [`StepResult::Ended`].
+    ConfirmReturn(u64),
 
     /// From an escrow. It has [its own encoding](crate::settlement::Apply::encode). `serde` can skip only the last variant.
     #[serde(skip)]

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use crate::LedgerService;
 use crate::call::{Call, Method, Offer, OfferName};
 use crate::ids::{Facet, PurseKey, PurseObject, get_service_vat};
-use crate::messages::{CreditResult, Envelope, PeerMessage};
+use crate::messages::{CreditResult, Envelope, PeerMessage, StepResult};
 use crate::steps::StepId;
 
 // A unit of fuel is about a fifth of a nanosecond, as in a contract.
@@ -186,6 +186,9 @@ impl<'a> Operation<'a> {
             PeerMessage::ShardTime(time) => self.record_shard_time(origin, time),
             PeerMessage::CheckMint(step, ledger) => self.report_mint_epoch(origin, account, step, ledger)?,
             PeerMessage::MintChecked(step, ledger, mint_epoch) => self.handle_mint_epoch(step, ledger, mint_epoch)?,
+            PeerMessage::ConfirmReturn(number) => {
+                self.send_peer(origin, account, PeerMessage::Result(number, StepResult::Ended))
+            }
             PeerMessage::Audit(message) => self.handle_audit_message(origin, message)?,
             PeerMessage::Revoked(revocation) => self.handle_revoked_destination(revocation),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,

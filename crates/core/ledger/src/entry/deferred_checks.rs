@@ -36,8 +36,10 @@ impl Entry {
     #[inline]
     pub(super) fn index_observer(&mut self, slot: Slot) {
         let EntryCall { number, ref call, route, ref phase, .. } = *self.get_call(slot);
-        let is_decided =
-            matches!(phase, Phase::CreditSent(_) | Phase::Joined | Phase::Detached | Phase::DeferredCheck { .. });
+        let is_decided = matches!(
+            phase,
+            Phase::CreditSent(_) | Phase::Returning | Phase::Joined | Phase::Detached | Phase::DeferredCheck { .. }
+        );
         if is_decided || !call.get_footprint().observes_payouts() {
             return;
         }

@@ -102,6 +102,8 @@ enum Phase {
     DeferredCheck {
         is_awaited: bool,
     },
+    /// The call has failed and is answered. Until its source has the amount back, only settings and queries wait for it.
+    Returning,
 }
 
 /// The progress of a keyed redemption's lookup at the mint, which keeps a repeat from reserving anything.
@@ -340,7 +342,7 @@ impl Entry {
             match entry.get_call(slot).phase {
                 Phase::Held => entry.enter_held_lanes(slot),
                 Phase::Detached => entry.lanes.remove(slot, |_| true, |_, _| {}),
-                Phase::DeferredCheck { .. } => {}
+                Phase::DeferredCheck { .. } | Phase::Returning => {}
                 _ => entry.enter_submitted_lanes(slot),
             }
             entry.ready_slots.push_back(slot);

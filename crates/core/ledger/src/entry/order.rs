@@ -11,6 +11,7 @@
 //! A call's phase implies that of all earlier calls in its lanes, so each decision looks only at its predecessors.
 
 use crate::ids::get_service_vat;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{ShardId, VatId};
 use kenvat_shard_state::Flow;
 
@@ -205,8 +206,9 @@ impl Operation<'_> {
         match result {
             StepResult::Ended => return entry.remove_call(slot, self.host.get_steady_time_us()),
             StepResult::Detached => return entry.detach_call(slot),
-            _ if matches!(phase, Phase::Held | Phase::Detached) => return,
+            _ if matches!(phase, Phase::Held | Phase::Detached | Phase::Returning) => return,
             StepResult::Guarded => return entry.leave_lanes(slot, Lane::has_observers),
+            StepResult::Credited(result) if result.credited.is_none() => return self.fail_call(slot, result),
             StepResult::Credited(result) => return self.finish_call(slot, result),
             // This is the result of a key's lookup that a failure has overtaken, or comes from a shard that repeats lost turns.
             _ if matches!(phase, Phase::CreditSent(_)) => return,
@@ -277,6 +279,20 @@ impl Operation<'_> {
         self.service.entry.remove_call(slot, self.host.get_steady_time_us());
     }
 
+    /// As [`Self::finish_call`], for a failed credit. An auditor's read takes another way to the source than the returning amount.
+    #[cold]
+    fn fail_call(&mut self, slot: Slot, result: CreditResult) {
+        let EntryCall { number, ref call, route, .. } = *self.service.entry.get_call(slot);
+        if route.source.is_none() || route.shard == self.shard() || self.host.get_format_version() < FORMAT_VERSION_5 {
+            return self.finish_call(slot, result);
+        }
+        self.send_answer(&call.clone(), result.to_answer());
+        self.send_step_request(slot, StepRequest::Finish(result));
+        self.send_for_call(slot, route.shard, PeerMessage::ConfirmReturn(number));
+        self.service.entry.set_phase(slot, Phase::Returning);
+        self.service.entry.leave_lanes(slot, |lane| !matches!(lane, Lane::All(_)));
+    }
+
     /// Lets the transfers to a revoked reference, which can only fail, delay no later call of their destination.
     pub fn handle_revoked_destination(&mut self, revocation: Revocation) {
         for slot in Vec::from_iter(self.service.entry.lanes.iterate(Lane::Incoming(revocation.purse))) {
@@ -300,6 +316,10 @@ impl Operation<'_> {
             let EntryCall { number, route, ref phase, .. } = *self.service.entry.get_call(slot);
             let (shard, message) = match *phase {
                 Phase::Held | Phase::DeferredCheck { .. } => continue,
+                Phase::Returning => {
+                    self.service.entry.remove_call(slot, self.host.get_steady_time_us());
+                    continue;
+                }
                 Phase::CreditSent(shard) => (shard, RepairMessage::ProbeCredit(number)),
                 _ => {
                     self.service.entry.detach_call(slot);
@@ -312,7 +332,9 @@ impl Operation<'_> {
 
     /// Answers a call that has been given up, unless it has ended meanwhile.
     pub fn abandon_call(&mut self, number: u64, may_be_credited: bool) {
-        if let Some(&slot) = self.service.entry.slots_by_number.get(&number) {
+        if let Some(&slot) = self.service.entry.slots_by_number.get(&number)
+            && !matches!(self.service.entry.get_call(slot).phase, Phase::Returning)
+        {
             self.finish_call(
                 slot,
                 CreditResult::from_abandoned_call(&self.service.entry.get_call(slot).call, may_be_credited),

@@ -350,6 +350,23 @@ fn pipelines_of_each_rare_method_and_payments_get_the_answers_of_call_order() {
     });
 }
 
+#[test]
+fn auditor_sees_the_return_of_its_callers_failed_transfer() {
+    for seed in get_seeds(200) {
+        let (random, mut cluster) = (&mut ChaCha8Rng::seed_from_u64(seed), Cluster::new());
+        let mint = cluster.create_ledger(false);
+        let auditor = cluster.call(&mint, "get_auditor", &NoArguments, &[]).get_reference();
+        let [source, destination] = [(2, 10), (3, 0)].map(|(shard, amount)| cluster.open_purse(&mint, shard, amount));
+        cluster.call(&destination, "close", &NoArguments, &[]).decode::<()>();
+        cluster.start_call(get_caller(4), &source, "transfer", &(REFERENCE, 1), &[&destination]);
+        let listing = cluster.start_call(get_caller(4), &auditor, "list_purses", &(0,), &[]);
+        while cluster.run_random_event(random, is_approved) {}
+        let purses = cluster.replies[&listing].decode::<Page<PurseInfo>>().entries;
+        assert_eq!(purses.iter().filter_map(|purse| purse.balance).sum::<u64>(), SUPPLY, "seed {seed}");
+        cluster.assert_nothing_waits();
+    }
+}
+
 /// Searches the orders that extend `order`, and that respect `predecessors`, for one with the `actual` outcome.
 fn has_serial_order(program: &Program, predecessors: &[Vec<usize>], actual: &Outcome, order: &mut Vec<usize>) -> bool {
     let outcome = run_serially(program, order);
