@@ -199,6 +199,12 @@ impl Step {
         self.flags & flag != 0
     }
 
+    /// Returns the purse of its [`Lane::Source`].
+    fn get_source_purse(&self) -> Option<PurseKey> {
+        let is_of_mint = matches!(self.call.target, LedgerObject::Mint(_));
+        self.purse.or(is_of_mint.then(|| PurseKey::from_treasury(self.call.ledger)))
+    }
+
     fn is_waiting(&self) -> bool {
         matches!(self.state, State::Parked | State::Executing(_) | State::Unordered)
     }
@@ -469,12 +475,10 @@ impl Steps {
         let mut enter_lane = |lane| self.lanes.push(lane, slot);
         let destination = call.get_route().destination.filter(|purse| purse.shard() == self.shard);
         if step.is_waiting() {
-            let treasury = matches!(call.target, LedgerObject::Mint(_)).then(|| PurseKey::from_treasury(call.ledger));
             destination.into_iter().for_each(|purse| enter_lane(Lane::Destination(purse)));
             step.key.into_iter().for_each(|key| enter_lane(Lane::Keyed(key)));
             purse.filter(|_| step.has_flag(IS_GUARDED)).into_iter().for_each(|purse| enter_lane(Lane::Guarded(purse)));
-            purse
-                .or(treasury)
+            step.get_source_purse()
                 .into_iter()
                 .chain(call.get_spending_facet())
                 .for_each(|source| enter_lane(Lane::Source(source)));

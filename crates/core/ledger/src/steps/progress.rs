@@ -327,8 +327,7 @@ impl Operation<'_> {
             Lane::Freezing(purse) => wait != Wait::Balance(purse),
             _ => false,
         });
-        let treasury = matches!(call.target, LedgerObject::Mint(_)).then(|| PurseKey::from_treasury(call.ledger));
-        if let Some(source) = steps.get_step(slot).purse.or(treasury) {
+        if let Some(source) = steps.get_step(slot).get_source_purse() {
             steps.lanes.push(Lane::Source(source), slot);
         }
         if wait != Wait::Clearance {
