@@ -7,7 +7,7 @@ import { setTimeout } from "node:timers/promises";
 import type { Page } from "playwright-core";
 
 import { BROWSER_TEST_OPTIONS, openPage } from "./browser.js";
-import { type Cluster, createMarket, readModule, startCluster } from "./cluster.js";
+import { type Cluster, TEST_OPTIONS, createMarket, readModule, startCluster } from "./cluster.js";
 
 const waitForText = (page: Page, selector: string, text: string | RegExp) =>
   page.locator(selector).getByText(text).first().waitFor();
@@ -364,4 +364,20 @@ test("errors name their cause in the console's own terms", BROWSER_TEST_OPTIONS,
   await page.getByRole("button", { name: "List offers" }).click();
   assert.equal(await readError("#open-offers"), "a proxy answered with HTTP status 502 in place of the node");
   assert.equal(await readError("#settlements"), "the node cannot be reached");
+});
+
+test("known_issue_search_lists_an_offer_that_awaits_its_policy", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const home = await cluster.openHome();
+  const { agent, alice } = await createMarket(home);
+  const { root: policy } = await home.spawn({ code: readModule("sdk-fixture"), arguments: [0] });
+  const mint = await home.createLedger({ name: "shares", supply: { units: 9n }, policy, policy_timeout_us: 60e6 * 10 });
+  const shares = await mint.getTreasury();
+  const offer = shares.makeOffer(agent, alice.tickets, { give: 1n, want: [3n], data: 1, timeout_us: 600e6 });
+  offer.receipt.catch(() => undefined);
+  assert.equal((await offer.inspect())?.state, "awaiting_policy");
+  const headers = { authorization: `Bearer ${cluster.adminToken}` };
+  const response = await fetch(`${cluster.nodes[0]!.url}/v1/offers?ledger=shares`, { headers });
+  const { offers } = (await response.json()) as { offers: unknown[] };
+  assert.throws(() => assert.equal(offers.length, 1, "the offer is not listed"), /the offer is not listed/);
 });

@@ -51,6 +51,12 @@ async fn refuses_a_loss_during_the_conversion_of_ledgers() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "from before the conversion")]
+async fn known_issue_loss_during_the_conversion_of_ledgers_is_salvaged() {
+    plan_salvage([NATIVE, FROZEN], true).await.unwrap();
+}
+
+#[tokio::test]
 async fn accepts_a_loss_before_and_after_the_conversion_of_ledgers() {
     for formats in [[WASM, WASM], [DRAINING, WASM], [NATIVE, NATIVE], [NATIVE, UNDECIDED]] {
         plan_salvage(formats, true).await.unwrap();
