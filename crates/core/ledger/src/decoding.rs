@@ -194,7 +194,7 @@ impl<'a> CallDecoder<'a> {
             }
             b"wait_for_receipt" => with_arguments!(
                 self, "wait_for_receipt", idempotency_key: IdempotencyKey
-                => (Spending, Method::WaitForReceipt(idempotency_key.into()))
+                => (Spending, Method::WaitForReceipt(crate::receipts::limit_awaited_receipt(self.message, idempotency_key.into())))
             ),
             b"get_deposit_facet" => with_arguments!(self, "get_deposit_facet" => (Deposit, Method::GetFacet(Deposit))),
             b"get_read_only_facet" => {

@@ -13,6 +13,7 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role, ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::call::{Call, Key, Method};
 use crate::encoding::AmountEncoding;
 use crate::ids::{HoldKey, PurseKey};
 use crate::journal::Details;
@@ -20,7 +21,7 @@ use crate::messages::PeerMessage;
 use crate::operation::{Answer, Operation, create_first_reference, create_handle, create_reply};
 use crate::payouts::SettlementId;
 use crate::settlement::{AwaitedReceipt, HoldId, ReceiptRoute};
-use crate::store::{Hold, StoredReceipt};
+use crate::store::{Hold, KeyedResult, StoredReceipt};
 
 const OVERFLOW_REASON: &str = "the destination is unusable and the account is at its purse quota; use recover_purses";
 const UNAPPROVED_REASON: &str = "the destination is unusable and the issuer's policy has not approved a new purse; \
@@ -109,13 +110,48 @@ pub fn find_fill_settlement(hold: &Hold) -> Result<Option<SettlementId>, StateEr
 /// name from the destinations of its callers, and version 0.4.0 passes it on.
 const WITHHOLDING_MARKER: &str = "";
 
+/// As the `retention_us` of a `wait_for_receipt`, which has no other use, says the same. No valid retention reaches it.
+const WITHHOLDING_RETENTION_US: u64 = 1 << 47;
+
+/// Returns whether the reference that `message` calls does not permit `withdraw`.
+#[inline]
+fn forbids_withdrawal(message: &Message) -> bool {
+    let MessageKind::Call { target, .. } = &message.kind else { return false };
+    let methods = target.restriction.as_ref().and_then(|restriction| restriction.methods.as_ref());
+    methods.is_some_and(|methods| !methods.iter().any(|method| method == "withdraw"))
+}
+
+/// As [`limit_receipt`], for the `key` of the `wait_for_receipt` in `message`.
+pub fn limit_awaited_receipt(message: &Message, key: Key) -> Key {
+    if forbids_withdrawal(message) { Key { retention_us: WITHHOLDING_RETENTION_US, ..key } } else { key }
+}
+
+/// Returns whether a stored receipt must not give its new purse to `call`, whichever reference has made the offer.
+pub fn is_reader_limited(call: &Call) -> bool {
+    match &call.method {
+        Method::Offer(offer) => is_receipt_limited(&offer.destination),
+        Method::WaitForReceipt(key) => key.retention_us == WITHHOLDING_RETENTION_US,
+        _ => false,
+    }
+}
+
+/// Replaces the new purse of a receipt by a reason.
+pub fn withhold_purse(mut result: KeyedResult) -> KeyedResult {
+    if let KeyedResult::Receipt(StoredReceipt { purse: purse @ Some(_), reason, .. }) = &mut result {
+        (*purse, *reason) = (None, join_reasons(reason.take(), Some(WITHHELD_REASON.into())));
+    }
+    result
+}
+
+fn join_reasons(first: Option<String>, second: Option<String>) -> Option<String> {
+    [first, second].into_iter().flatten().reduce(|first, second| first + "; " + &second)
+}
+
 /// Keeps a new purse out of the receipt of the offer in `message`, unless the reference that it calls also permits `withdraw`.
 /// `destination` must permit no other method than `deposit`, or all.
 #[inline]
 pub fn limit_receipt(message: &Message, destination: &mut ObjectReference) {
-    let MessageKind::Call { target: source, .. } = &message.kind else { return };
-    let methods = source.restriction.as_ref().and_then(|restriction| restriction.methods.as_ref());
-    if methods.is_some_and(|methods| !methods.iter().any(|method| method == "withdraw")) {
+    if forbids_withdrawal(message) {
         let restriction = Arc::make_mut(destination.restriction.get_or_insert_default());
         restriction.methods.get_or_insert_with(|| vec!["deposit".into()]).insert(0, WITHHOLDING_MARKER.into());
     }
@@ -244,7 +280,7 @@ impl Operation<'_> {
         let Some(AwaitedReceipt { reply, payout, change, reason, .. }) = receipt else { return Ok(()) };
         let change = Some(change).filter(|change| !change.is_empty());
         let mut receipt = create_paid_receipt(payout, change, settling.payout_result, settling.settlement);
-        receipt.reason = [reason, receipt.reason].into_iter().flatten().reduce(|first, second| first + "; " + &second);
+        receipt.reason = join_reasons(reason, receipt.reason);
         self.deliver_receipt((hold.key, hold.owner.account), reply, receipt)
     }
 

@@ -17,6 +17,7 @@ use crate::conversion::resolve_key_epoch;
 use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject};
 use crate::messages::{PeerMessage, StepResult};
 use crate::operation::{Answer, Operation, create_first_reference, create_handle};
+use crate::receipts::{is_reader_limited, withhold_purse};
 use crate::settings::Settings;
 use crate::steps::{StepId, Wait};
 use crate::store::{
@@ -242,6 +243,7 @@ impl Operation<'_> {
         let awaits_receipt = matches!(call.method, Method::WaitForReceipt(_));
         match record.state {
             KeyState::Finished(result) => {
+                let result = if is_reader_limited(call) { withhold_purse(result) } else { result };
                 if let LedgerObject::Purse(PurseObject { key, epoch, facet: Facet::Full }) = call.target
                     && u64::from(epoch) != resolve_key_epoch(record.epoch, key, self.host)?
                 {

@@ -18,6 +18,7 @@ use super::{Clearance, Progress};
 use crate::call::{Call, Key, Method};
 use crate::ids::{LedgerObject, PurseKey, PurseObject};
 use crate::operation::{Operation, create_reply};
+use crate::receipts::{is_reader_limited, withhold_purse};
 use crate::steps::{Viewer, Wait};
 use crate::store::records::{put_record, scan_committed};
 use crate::store::{
@@ -26,6 +27,9 @@ use crate::store::{
 
 /// The waiters that one operation answers.
 const MAX_ANSWER_COUNT: usize = 64;
+
+/// Stands for the target of a waiter that must not get a new purse. No call of that facet waits for a key.
+const LIMITED_READER: LedgerObject = LedgerObject::Public;
 
 /// The keys with more waiters than one operation has answered.
 pub struct AnsweredKeys(BTreeSet<KeyId>);
@@ -57,8 +61,9 @@ impl AnsweredKeys {
 impl Operation<'_> {
     pub(super) fn add_waiter(&mut self, call: &Call, id: KeyId) -> Result<(), Failure> {
         let Some(reply) = call.reply else { return Ok(()) };
+        let target = if is_reader_limited(call) { LIMITED_READER } else { call.target };
         let (object_id, awaits_receipt) =
-            (call.target.to_reference(call.ledger).object_id, matches!(call.method, Method::WaitForReceipt(_)));
+            (target.to_reference(call.ledger).object_id, matches!(call.method, Method::WaitForReceipt(_)));
         self.service.store.add_key_waiter(
             id,
             KeyWaiter { reply, object_id, awaits_receipt, owner: call.owner },
@@ -142,6 +147,9 @@ impl Operation<'_> {
         for KeyWaiter { reply, object_id, awaits_receipt, owner } in waiters {
             let result = match &state {
                 KeyState::Pending { offer_key, .. } => Ok(create_open_answer(offer_key.unwrap_or_default())),
+                KeyState::Finished(result) if LedgerObject::parse(id.vat, object_id) == Some(LIMITED_READER) => {
+                    create_keyed_answer(&withhold_purse(result.clone()), awaits_receipt)
+                }
                 KeyState::Finished(result) if result.has_purse() => match self.check_waiter(id, object_id, epoch) {
                     Ok(()) => create_keyed_answer(result, awaits_receipt),
                     Err(failure) => Err(failure.into_refusal()?),

@@ -312,3 +312,32 @@ fn known_issue_feed_marks_a_diverted_payout() {
     let is_marked = diverted != SettledOffer { offer_key: diverted.offer_key, destination: closed_id, ..ordinary };
     assert!(is_marked, "the entry looks as if the closed purse was paid");
 }
+
+#[test]
+fn stored_receipt_has_its_new_purse_only_for_a_reference_that_permits_withdraw() -> Result {
+    let mut market = Market::default();
+    let ledger = market.open_ledger(UNITS);
+    let (source, destination) = (open_spread_purse(&mut market, ledger, 5, 0), market.open_purse(ledger, 0));
+    let reader = market.attenuate(source, Some(&["wait_for_receipt", "submit_offer"]), None)?;
+    let arguments = ("order", TEST_AGENT, destination, create_terms(5, 5));
+    let call = market.start_call(source, "submit_offer", &arguments);
+    let offer = market.receive_offer(MadeOffer { purse: source, key: 0, call });
+    market.query::<()>(destination, "close");
+    let waiter = market.start_call(reader, "wait_for_receipt", &("order",));
+    market.advance_time(Duration::from_secs(1));
+    market.crash_all_shards();
+    settle_fills(&mut market, offer.escrow, &[create_fill(&offer, 5, 5)], &[])?;
+
+    let receipts: [Receipt; 3] = [
+        market.wait_for_reply(waiter)?,
+        market.call(reader, "wait_for_receipt", &("order",))?,
+        market.call::<SubmittedOffer>(reader, "submit_offer", &arguments)?.receipt.unwrap(),
+    ];
+    for receipt in receipts {
+        assert_eq!((receipt.outcome, receipt.purse), (Outcome::Paid, None));
+        assert!(receipt.reason.is_some_and(|reason| reason.contains("recover_purses")));
+    }
+    let receipt: Receipt = market.call(source, "wait_for_receipt", &("order",))?;
+    market.assert_balance(receipt.purse.unwrap(), 5);
+    Ok(())
+}
