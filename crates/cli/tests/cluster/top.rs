@@ -62,8 +62,9 @@ async fn commands_accept_the_id_of_an_account_in_place_of_its_name() -> Result<(
     for unknown_id in [7, id + 1, u64::MAX] {
         build(&format!("account usage {unknown_id}")).assert_fails_with("no account has the name or id");
     }
-    // A name takes precedence over an id.
     build(&format!("account create {id}")).get_json()?;
-    assert_eq!(build(&format!("account usage {id}")).get_json()?["usage"]["vat_count"], 0);
+    build(&format!("account usage {id}")).assert_fails_with("is both the name of account");
+    build("account create 7").get_json()?;
+    assert_eq!(build("account usage 7").get_json()?["usage"]["vat_count"], 0);
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
-use kenvat_protocol::{Role, VatId};
+use kenvat_protocol::VatId;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -112,7 +112,7 @@ async fn find_ledgers(
     let ledgers = BTreeSet::from_iter(names.into_iter().filter(|(_, name)| name == text).map(|(id, _)| id));
     if ledgers.is_empty() && unavailable_shards.is_empty() {
         // Offers outlast a ledger that a forced salvage has lost.
-        let unlisted_id = id.filter(|&id| VatId(id).role() == Some(Role::Ledger));
+        let unlisted_id = id.filter(|&id| VatId(id).index() > 0);
         let suffix = if id.is_some() { " or that id" } else { "" };
         let error = create_name_error(format!("no ledger has the name {text:?}{suffix}"));
         return unlisted_id.map(|id| BTreeSet::from([id])).ok_or(error);
