@@ -61,6 +61,12 @@ impl CallTime {
         (host.get_format_version() >= FORMAT_VERSION_5).then_some(time)
     }
 
+    /// Returns whether a payment with this time was made before a revocation at `end`. An added shard has generation 0 although it
+    /// follows all earlier resets, so that generation proves nothing.
+    pub(crate) fn precedes_revocation(self, end: Self) -> bool {
+        if self.generation == 0 { self.time_us < end.time_us } else { self < end }
+    }
+
     pub(crate) fn add_offset(self, offset_us: i64) -> Self {
         Self { time_us: self.time_us.saturating_add_signed(offset_us), ..self }
     }
@@ -180,7 +186,9 @@ impl Operation<'_> {
         // The entry's shard can have had a reset that this one has not.
         let time = CallTime { generation: time.generation.min(now.generation), time_us: time.time_us + lead_us };
         let [earliest, latest] = [-1, 1].map(|sign| now.add_offset(sign * MAX_SKEW_US.cast_signed()));
-        if (earliest..=latest).contains(&time) {
+        // The entry's shard may have been added since the last reset.
+        let generation = if time.generation == 0 { now.generation } else { time.generation };
+        if (earliest..=latest).contains(&CallTime { generation, ..time }) {
             return Ok(false);
         }
         if call.caller.shard() != self.shard() {
@@ -189,7 +197,8 @@ impl Operation<'_> {
         let vat = self.locate_key(call, key)?.vat;
         let horizon = self.service.store.find_key_horizon(vat, call.owner.account, self.host)?;
         // A time in the future is from a clock that has stepped back since, and says nothing about the call's age.
-        Ok(horizon.is_some_and(|horizon| time < horizon || time > latest))
+        let is_before = |horizon: CallTime| time < horizon || horizon.generation == 0 && time.time_us < horizon.time_us;
+        Ok(horizon.is_some_and(|horizon| is_before(horizon) || time > latest))
     }
 
     pub(crate) fn record_shard_time(&mut self, shard: ShardId, time: CallTime) {

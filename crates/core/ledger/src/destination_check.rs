@@ -62,7 +62,8 @@ impl AwaitedCheck {
     /// Returns whether the offer must not pay its destination, which was revoked at `revocation_time` if that is present.
     #[inline]
     pub fn is_diverted(self, revocation_time: Option<CallTime>) -> bool {
-        revocation_time.is_some_and(|end| !matches!(self, Self::Dated(_, funding_time) if funding_time < end))
+        revocation_time
+            .is_some_and(|end| !matches!(self, Self::Dated(_, funding_time) if funding_time.precedes_revocation(end)))
     }
 }
 

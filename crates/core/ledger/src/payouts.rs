@@ -276,7 +276,8 @@ impl Operation<'_> {
             CreditPurpose::Payout(payout) => payout,
             CreditPurpose::Fee(_) => return Ok(false),
             &CreditPurpose::DatedFee(_, time) => {
-                return Ok(Some(time) < self.service.store.find_revocation_time(purse, epoch, self.host)?);
+                let end = self.service.store.find_revocation_time(purse, epoch, self.host)?;
+                return Ok(end.is_some_and(|end| time.precedes_revocation(end)));
             }
         };
         let end_time_us = read_revocation_time(purse, epoch, self.host)?;

@@ -168,3 +168,26 @@ fn new_keys_work_while_their_shard_is_ahead_and_after_its_reset() {
     shop.reset_time();
     assert_eq!(shop.pay(3, "transfer", "c"), Status::Ok);
 }
+
+#[test]
+fn new_keys_work_from_a_shard_that_was_added_after_a_reset() {
+    let mut shop = Shop::new(2, 2);
+    shop.cluster.shards[1].host.time.origin.generation = 1;
+    shop.pay(2, "transfer", "old");
+    shop.cluster.advance_time(2 * RETENTION_US);
+    assert_eq!(shop.pay(1, "transfer", "new"), Status::Ok);
+}
+
+#[test]
+fn repeat_that_waits_through_the_first_reset_of_an_added_shard_is_refused() {
+    let mut shop = Shop::new(2, 2);
+    shop.cluster.shards[0].host.time.origin.generation = 1;
+    shop.pay(2, "transfer", "order");
+    shop.cluster.stopped_shards.insert(1);
+    let call = shop.start_payment(1, "transfer", "order");
+    shop.cluster.advance_time(2 * RETENTION_US);
+    shop.cluster.shards.iter_mut().for_each(|shard| shard.host.time.origin.generation = 2);
+    shop.cluster.stopped_shards.clear();
+    shop.cluster.run_until_idle();
+    assert_eq!(shop.cluster.get_status(call), Some(Status::Overloaded));
+}

@@ -384,8 +384,27 @@ fn local_debits_that_await_verdicts_defer_an_offer_only_if_their_purse_does_not_
 
 #[test]
 fn revocation_diverts_only_later_fees_whichever_arrives_first() {
+    check_fees_around_a_revocation(None);
+}
+
+#[test]
+fn revocation_diverts_only_later_fees_of_a_shard_that_was_added_after_a_reset() {
+    check_fees_around_a_revocation(Some(ESCROW.shard().0));
+}
+
+#[test]
+#[should_panic(expected = "is_revoked_first: false")]
+fn known_issue_revocation_on_a_shard_that_was_added_after_a_reset_diverts_no_earlier_fee() {
+    check_fees_around_a_revocation(Some(3));
+}
+
+/// All shards but `added_shard`, if there is one, have had a reset of their time.
+fn check_fees_around_a_revocation(added_shard: Option<u32>) {
     for is_revoked_first in [false, true] {
         let mut trade = Trade::new([1; 4], false, |_, _| {});
+        for (id, shard) in (1..).zip(&mut trade.cluster.shards) {
+            shard.host.time.origin.generation = added_shard.is_some_and(|added_shard| added_shard != id).into();
+        }
         let fee_purse = trade.cluster.open_purse(&trade.mints[1], 3, 0);
         trade.cluster.stopped_shards.insert(ESCROW.shard().0);
         let mut purse = fee_purse.clone();
@@ -400,7 +419,11 @@ fn revocation_diverts_only_later_fees_whichever_arrives_first() {
         trade.cluster.fail_over(3);
         trade.cluster.stopped_shards.clear();
         trade.cluster.run_until_idle();
-        assert_eq!(trade.cluster.get_balance(&purse), u64::from(!is_revoked_first));
+        assert_eq!(
+            trade.cluster.get_balance(&purse),
+            u64::from(!is_revoked_first),
+            "is_revoked_first: {is_revoked_first}"
+        );
     }
 }
 
