@@ -16,7 +16,11 @@ fn find_problem(fixture: &Fixture, kind: &str) -> Result<Option<Value>> {
     let output = fixture.build_admin_command("status --json").output()?;
     let health: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
     let problem = health["problems"].as_array().into_iter().flatten().find(|problem| problem["kind"] == kind);
-    assert!(problem.is_none() || (!output.status.success() && health["condition"] != "healthy"), "{output:?}");
+    if problem.is_some() && kind == "excluded_leader" {
+        assert!(!String::from_utf8_lossy(&output.stderr).contains(kind), "it needs no operator: {output:?}");
+    } else {
+        assert!(problem.is_none() || (!output.status.success() && health["condition"] != "healthy"), "{output:?}");
+    }
     Ok(problem.cloned())
 }
 
