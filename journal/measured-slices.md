@@ -19,3 +19,19 @@ A job that is expected to be short runs on the worker's own thread, where one lo
 For the same reason, an opening that takes 150 ms starts again as a job. Opening every shard in a job would add two wake-ups, and the wait for a busy group, to every failover.
 
 Simulations have no clocks, and stay reproducible. The bound on a batch's size applies there too, and the ledger's random programs end their slices at random steps.
+
+**Measured** with a release build and three nodes, on a shared host at a load average of 90 to 180. Another account called all three shards every 20 ms. One run each.
+
+| Load | Its slowest call, ms | Elections | Largest node, MiB |
+|---|---|---|---|
+| 1,000 listings after 250,000 names were deleted | 194 | 0 | 311 |
+| 400 listings after 400,000 purses were closed | 43 | 0 | 296 |
+| Transfers after a journal has forgotten 600,000 purses | 161 | 0 | 381 |
+| 560 woken transfers of scattered items | 238 | 0 | 367 |
+| 1,130 woken transfers with a journal | 123 | 0 | 545 |
+| 3,800 woken `list_holds` | 52 | 0 | 158 |
+| Drops of 3 million references | 222 | 0 | 719 |
+| 6.7 million diverted fees, and then a kill of the leader | 227 | 1 | 730 |
+
+Earlier runs of the first load, with an earlier build, gave 329 to 364 ms. A profile put about 100 ms of that in the first scan, which sorts the memtable's keys of the directory in one step.
+In a profile of 15,000 swaps per second, all readings of clocks together took 0.9% of the samples, including those that existed before.
