@@ -19,6 +19,6 @@ cut, continues from its oldest stamp, and asks its followers for the segments in
 **Cost.** Under load, a long interval has more uploads, but never more than the default interval.
 
 **Limit.** The queues are in memory, so a restart of all three replicas during an outage of the store that outlasts their logs leaves a gap. A spool on disk was [rejected](../continuous-archive.md#uploads):
-`known_issue_restart_of_all_replicas_in_an_outage_of_the_store_leaves_no_gap`. A log that is overwritten faster than a failover takes leaves one too.
+`known_issue_restart_of_all_replicas_in_an_outage_of_the_store_leaves_no_gap`. A log that is [overwritten during a failover](overwritten-log-leaves-archive-gap.md) leaves one too.
 
 **Tests.** `failover_late_in_a_long_interval_leaves_no_gap`, `replacement_of_nodes_leaves_no_gap`, `shards_that_a_restored_cluster_adds_leave_no_gap`, `ends_a_cut_early_only_if_the_log_could_drop_its_start`.

@@ -224,21 +224,30 @@ fn archive_long_intervals(seed: u64, script: impl AsyncFnOnce(&Simulation, &Work
     assert_eq!(report.violation, None, "seed {seed}");
 }
 
-/// The logs keep less than the load writes in one interval, but more than in a failover. The smallest simulated ones do not.
+/// Restarts a node late in a long interval, in which the load writes more than the logs keep. `seed` must draw `max_log_bytes`.
+fn restart_node_late_in_a_long_interval(seed: u64, max_log_bytes: u64) {
+    archive_long_intervals(seed, async |simulation, workload| {
+        assert_eq!(simulation.configuration.worker_options.storage.max_log_bytes, max_log_bytes, "seed {seed}");
+        simulation.load_end.set(simulation.now() + Duration::from_secs(LONG_INTERVAL_S - 4));
+        let stop_node = async {
+            simulation.sleep(Duration::from_secs(LONG_INTERVAL_S - 5)).await;
+            simulation.cluster.borrow_mut().stop_node(seed as usize % 3, true);
+        };
+        let open_offer_count = Cell::new(0);
+        futures::join!(workload.run_load(&open_offer_count), stop_node).0
+    });
+}
+
 #[test]
 fn failover_late_in_a_long_interval_leaves_no_gap() {
-    for seed in 0..2 {
-        archive_long_intervals(seed, async |simulation, workload| {
-            assert!(simulation.configuration.worker_options.storage.max_log_bytes > 1 << 20, "seed {seed}");
-            simulation.load_end.set(simulation.now() + Duration::from_secs(LONG_INTERVAL_S - 4));
-            let stop_node = async {
-                simulation.sleep(Duration::from_secs(LONG_INTERVAL_S - 5)).await;
-                simulation.cluster.borrow_mut().stop_node(seed as usize, true);
-            };
-            let open_offer_count = Cell::new(0);
-            futures::join!(workload.run_load(&open_offer_count), stop_node).0
-        });
-    }
+    [0, 1, 14].into_iter().for_each(|seed| restart_node_late_in_a_long_interval(seed, 16 << 20));
+}
+
+/// The load overwrites these logs within about 2 s. Whether one seed has a gap depends on its timing, so this runs several.
+#[test]
+#[should_panic(expected = "the archive has a gap")]
+fn known_issue_failover_leaves_no_gap_if_the_load_overwrites_the_logs_meanwhile() {
+    [2, 3, 5, 6, 7, 8].into_iter().for_each(|seed| restart_node_late_in_a_long_interval(seed, 1 << 20));
 }
 
 async fn replace_two_nodes(simulation: &Simulation) {
