@@ -6,7 +6,7 @@
 
 **Cause.** The `close` ignored the facet's reservations. The repeat had joined the first call's reservation, and its reference was checked again when that ended.
 
-**Fix.** The facet still closes at once, but the answer waits for its reservations, without delaying any other call. A wallet's facets do the same. A joined repeat fails only if its purse was revoked.
+**Fix.** The facet still closes at once, but the answer waits for its reservations, without delaying any other call. A wallet's facets do the same. Both need format version 5. A joined repeat fails only if its purse was revoked.
 
 **Cost.** A `close`, `delete_wallet` or replacement is not answered while a payment through its facet waits for an unavailable shard. A facet's transfer to another shard enters one more lane.
 

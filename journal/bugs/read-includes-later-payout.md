@@ -37,7 +37,9 @@ A transfer whose credit has left is decided, so a payment *to* an unavailable sh
 exception, a trader with a tenth of its offers in a ledger with a policy had nearly all deferred, and `backlog_of_a_hot_agent_drains_after_a_failover` failed.
 
 **Cost.** An offer opens up to two commits later if its caller has a call in progress on another purse. While a caller has a read or a debit of a purse *on* an unavailable shard, its later
-offers are funded but do not open, because nothing can be guarded there. Before format version 5 there are no guards, so a verdict defers too. A trader whose purses are on its own shard and cover its offers has none deferred.
+offers are funded but do not open, because nothing can be guarded there. That is open (case `outage_stops_unrelated_offers`,
+test `known_issue_read_of_an_unavailable_purse_delays_no_offer_between_other_purses`): the entry cannot withdraw a call that it has sent, and opening the offer anyway restores the wrong answer.
+Before format version 5 there are no guards, and only the calls of the destination defer. A trader whose purses are on its own shard and cover its offers has none deferred.
 
 **Tests.** `pipelined_calls_see_no_payout_of_a_later_offer`, `uncovered_offer_fails_before_the_payout_of_a_later_offer`,
 `offer_behind_a_waiting_call_is_funded_and_opens_after_a_second`, `pipelined_calls_see_no_payout_of_an_open_offer_that_a_later_one_settles`,

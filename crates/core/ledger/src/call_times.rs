@@ -27,7 +27,7 @@ const REPORT_LIFETIME_US: u64 = 4_000_000;
 /// Set in the encoded `retention_us` of a key that an [`Origin`] follows. No retention reaches it.
 const ORIGIN_FLAG: u64 = 1 << 48;
 
-/// A shard's time, whose order is that of the real time also across a reset.
+/// A shard's time, with the generation of its resets. Only [localized](Self::localize) ones have the order of the real time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CallTime {
     generation: u32,
@@ -61,10 +61,22 @@ impl CallTime {
         (host.get_format_version() >= FORMAT_VERSION_5).then_some(time)
     }
 
-    /// Returns whether a payment with this time was made before a revocation at `end`. An added shard has generation 0 although it
-    /// follows all earlier resets, so that generation proves nothing.
-    pub(crate) fn precedes_revocation(self, end: Self) -> bool {
-        if self.generation == 0 { self.time_us < end.time_us } else { self < end }
+    /// Replaces the generation of this time of `shard` by that of the host's last reset which has preceded it. A shard that was added
+    /// after a reset does not have its generation.
+    pub(crate) fn localize(self, shard: ShardId, host: &dyn Host) -> Self {
+        let resets = host.get_time().resets.as_deref().unwrap_or_default().iter();
+        let earlier_resets = resets.filter(|reset| reset.generation <= self.generation || reset.shard_count < shard.0);
+        Self { generation: earlier_resets.map(|reset| reset.generation).max().unwrap_or(0), ..self }
+    }
+
+    /// Returns whether this time of the host's shard is from before its last reset.
+    pub(crate) fn precedes_reset(self, host: &dyn Host) -> bool {
+        host.get_time().resets.as_deref().unwrap_or_default().iter().any(|reset| self.generation < reset.generation)
+    }
+
+    /// Compares the time of a payment with that of a revocation which no reset has followed.
+    pub(crate) fn precedes_revocation(self, revocation: Self) -> bool {
+        self.time_us < revocation.time_us
     }
 
     pub(crate) fn add_offset(self, offset_us: i64) -> Self {
@@ -181,24 +193,21 @@ impl Operation<'_> {
     pub(crate) fn is_outdated(&mut self, call: &Call) -> Result<bool, StateError> {
         let Some(key @ &Key { origin: Some(origin), .. }) = call.get_key() else { return Ok(false) };
         let Origin::Time { time, max_lead_us } = origin else { return Ok(true) };
-        let now = CallTime::from_host(self.host);
-        let lead_us = now.time_us.saturating_sub(self.host.get_cluster_time_us()).min(max_lead_us);
-        // The entry's shard can have had a reset that this one has not.
-        let time = CallTime { generation: time.generation.min(now.generation), time_us: time.time_us + lead_us };
+        let (own_time, shard) = (CallTime::from_host(self.host), self.shard());
+        let lead_us = own_time.time_us.saturating_sub(self.host.get_cluster_time_us()).min(max_lead_us);
+        let time = time.add_offset(lead_us.cast_signed()).localize(call.caller.shard(), self.host);
+        let now = own_time.localize(shard, self.host);
         let [earliest, latest] = [-1, 1].map(|sign| now.add_offset(sign * MAX_SKEW_US.cast_signed()));
-        // The entry's shard may have been added since the last reset.
-        let generation = if time.generation == 0 { now.generation } else { time.generation };
-        if (earliest..=latest).contains(&CallTime { generation, ..time }) {
+        if (earliest..=latest).contains(&time) {
             return Ok(false);
         }
         if call.caller.shard() != self.shard() {
-            self.send_peer(call.caller.shard(), call.owner.account, PeerMessage::ShardTime(now));
+            self.send_peer(call.caller.shard(), call.owner.account, PeerMessage::ShardTime(own_time));
         }
         let vat = self.locate_key(call, key)?.vat;
         let horizon = self.service.store.find_key_horizon(vat, call.owner.account, self.host)?;
         // A time in the future is from a clock that has stepped back since, and says nothing about the call's age.
-        let is_before = |horizon: CallTime| time < horizon || horizon.generation == 0 && time.time_us < horizon.time_us;
-        Ok(horizon.is_some_and(|horizon| is_before(horizon) || time > latest))
+        Ok(horizon.is_some_and(|horizon| time < horizon.localize(shard, self.host) || time > latest))
     }
 
     pub(crate) fn record_shard_time(&mut self, shard: ShardId, time: CallTime) {

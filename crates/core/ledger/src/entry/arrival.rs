@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use kenvat_protocol::message::{Message, MessageKind, Reference};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{ShardId, Status};
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use kenvat_shard_state::{
@@ -125,7 +126,9 @@ impl Operation<'_> {
             && is_facet_resolved
             && !is_barrier(&call)
             && !self.must_postpone(&call, &route, None);
-        let defers_check = self.service.entry.must_defer_check(&call, &route);
+        let defers_check = self.service.entry.must_defer_check(&call, &route)
+            && (self.host.get_format_version() >= FORMAT_VERSION_5
+                || self.service.entry.follows_destination_call(&call, u64::MAX));
         if is_unobstructed
             && !defers_check
             && route.shard == shard
@@ -245,10 +248,7 @@ impl Operation<'_> {
             return self.service.entry.lanes.push(Lane::Facet(facet), slot);
         }
         if is_barrier(&call) {
-            if self.may_start_barrier(slot) {
-                self.submit_barrier(slot);
-            }
-            return;
+            return self.advance_barrier(slot);
         }
         if self.follows_obstacle(slot) || self.follows_held_call(slot) {
             return;
@@ -293,6 +293,27 @@ impl Operation<'_> {
         })
     }
 
+    /// Starts a setting or a query whose turn has come. Behind a verdict, a query is parked at the home, which knows whether its
+    /// caller is the policy and must overtake.
+    pub(super) fn advance_barrier(&mut self, slot: Slot) {
+        if self.may_start_barrier(slot) {
+            return self.submit_barrier(slot);
+        }
+        let entry = &mut self.service.entry;
+        let EntryCall { ref call, ref phase, .. } = *entry.get_call(slot);
+        let (call, lane) = (call.clone(), Lane::Barriers(get_caller_key(call)));
+        let previous = entry.lanes.get_previous(lane, slot).map(|previous| entry.get_call(previous));
+        if matches!(phase, Phase::Held)
+            && call.get_order() == Order::Query
+            && entry.get_counts(&call).verdict_count > 0
+            && previous.is_none_or(|previous| matches!(previous.phase, Phase::Parked))
+        {
+            entry.set_phase(slot, Phase::Parked);
+            entry.ready_slots.extend(entry.lanes.get_next(lane, slot));
+            self.send_step_request(slot, StepRequest::Submit { call, mode: Mode::Park, follows_approval: true });
+        }
+    }
+
     fn may_start_barrier(&self, slot: Slot) -> bool {
         let entry = &self.service.entry;
         let call = &entry.get_call(slot).call;
@@ -300,14 +321,19 @@ impl Operation<'_> {
         let previous = entry.get_call(previous);
         // The home runs them in the order of their arrival. Only `replace_policy` can wait there.
         previous.call.get_order() == call.get_order()
-            && !matches!(previous.phase, Phase::Held)
+            && !matches!(previous.phase, Phase::Held | Phase::Parked)
             && !matches!(previous.call.method, Method::Configure(Setting::Policy(_)))
     }
 
     fn submit_barrier(&mut self, slot: Slot) {
         let deadline_us = self.host.get_steady_time_us() + MAX_ORDER_WAIT_US;
         self.service.entry.modify_call(slot, |record| record.deadline_us = Some(deadline_us));
-        self.submit_call(slot);
+        if matches!(self.service.entry.get_call(slot).phase, Phase::Parked) {
+            self.service.entry.set_phase(slot, Phase::Sent);
+            self.send_step_request(slot, StepRequest::Start(Mode::Execute));
+        } else {
+            self.submit_call(slot);
+        }
         let entry = &mut self.service.entry;
         let call = &entry.get_call(slot).call;
         // It waits for a round of the whole cluster, and is meant to run beside payments.
@@ -370,10 +396,13 @@ impl Operation<'_> {
             self.service.entry.modify_call(slot, |record| record.deadline_us = None);
             return self.advance_deferred_check(slot);
         }
-        if is_barrier(&call) && !is_held {
+        if is_barrier(&call) && !matches!(phase, Phase::Held | Phase::Parked) {
             return self.service.entry.detach_call(slot);
         }
-        let mut deadline_us = entry.get_counts(&call).progress_time_us + MAX_ORDER_WAIT_US;
+        // A policy chooses the pace of its verdicts, so they do not count as progress for a cancel.
+        let counts = entry.get_counts(&call);
+        let ignores_progress = counts.verdict_count > 0 && !is_barrier(&call);
+        let mut deadline_us = if ignores_progress { now_us } else { counts.progress_time_us + MAX_ORDER_WAIT_US };
         if deadline_us <= now_us
             && is_held
             && (!is_facet_resolved || self.follows_obstacle(slot) || !self.cancel_held_offers(slot))

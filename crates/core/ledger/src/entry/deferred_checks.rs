@@ -16,7 +16,7 @@ use kenvat_protocol::{AccountId, ShardId, VatId};
 use super::{Entry, EntryCall, KeyCheck, Lane, Phase, is_barrier};
 use crate::call::{Call, Method, Offer, Route};
 use crate::destination_check::{CheckRequest, DestinationCheck, get_deferred_check_id};
-use crate::ids::locate_object;
+use crate::ids::{PurseObject, locate_object};
 use crate::lanes::Slot;
 use crate::messages::{PeerMessage, StepRequest};
 use crate::operation::Operation;
@@ -55,6 +55,18 @@ impl Entry {
     /// Returns the first call of `lane`, if it precedes the record with `number`.
     fn find_earlier_call(&self, lane: Lane, number: u64) -> Option<Slot> {
         self.lanes.get_first(lane).filter(|&slot| self.get_call(slot).number < number)
+    }
+
+    /// Returns whether a call before `number` may name the destination of the offer `call`. Before format version 5 there are no
+    /// guards, and only such a call defers a check.
+    #[cold]
+    pub(super) fn follows_destination_call(&self, call: &Call, number: u64) -> bool {
+        let Method::Offer(Offer { destination, .. }) = &call.method else { return false };
+        PurseObject::parse(destination.vat, destination.object_id).is_some_and(|PurseObject { key, .. }| {
+            let unresolved_lane = Lane::Unresolved((call.caller, key.ledger()), key.shard());
+            let lanes = [unresolved_lane, Lane::HeldPurse(call.caller, key), Lane::Purse(call.caller, key)];
+            lanes.into_iter().any(|lane| self.find_earlier_call(lane, number).is_some())
+        })
     }
 
     #[inline]
@@ -125,12 +137,15 @@ impl Operation<'_> {
         let EntryCall { number, ref call, ref phase, deadline_us, .. } = *self.service.entry.get_call(slot);
         let (call, is_awaited) = (call.clone(), matches!(phase, Phase::DeferredCheck { is_awaited: true }));
         let Method::Offer(offer) = &call.method else { unreachable!("only an offer has a deferred check") };
-        if deadline_us.is_none() && self.host.get_format_version() >= FORMAT_VERSION_5 {
+        let has_guards = self.host.get_format_version() >= FORMAT_VERSION_5;
+        if deadline_us.is_none() && has_guards {
             self.request_guards(call.caller, number);
         }
         let (shard, entry) = (self.shard(), &mut self.service.entry);
         let lanes = [Lane::Observers(call.caller), Lane::Guarding(call.caller)];
-        if lanes.into_iter().any(|lane| entry.find_earlier_call(lane, number).is_some()) {
+        if lanes.into_iter().any(|lane| entry.find_earlier_call(lane, number).is_some())
+            && (has_guards || entry.follows_destination_call(&call, number))
+        {
             return;
         }
         entry.remove_call(slot, self.host.get_steady_time_us());

@@ -197,6 +197,7 @@ struct CallerCounts {
     obstacle_count: u32,
     /// The submitted calls that a policy would have to approve.
     approvable_count: u32,
+    verdict_count: u32,
     early_count: u32,
     refused_count: u32,
     /// The steady time at which the oldest call last ended.
@@ -307,6 +308,7 @@ impl CallerCounts {
             (&mut self.call_count, true),
             (&mut self.obstacle_count, is_held || (is_ordered && is_barrier(&record.call))),
             (&mut self.approvable_count, !is_held && is_ordered && record.call.get_policy_operation().is_some()),
+            (&mut self.verdict_count, record.awaits_verdict),
             (&mut self.early_count, record.is_early()),
             (&mut self.refused_count, matches!(record.phase, Phase::Refused)),
         ] {

@@ -15,7 +15,7 @@ use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{ShardId, VatId};
 use kenvat_shard_state::Flow;
 
-use super::{EntryCall, KeyCheck, Lane, Phase};
+use super::{EntryCall, KeyCheck, Lane, Phase, get_caller_key, is_barrier};
 use crate::call::{Method, TransferKind};
 use crate::ids::PurseKey;
 use crate::lanes::Slot;
@@ -67,6 +67,7 @@ impl Operation<'_> {
         match entry.calls.get(slot).map(|record| &record.phase) {
             Some(Phase::Held) => self.advance_held_call(slot),
             Some(Phase::DeferredCheck { .. }) => self.advance_deferred_check(slot),
+            Some(Phase::Parked) if is_barrier(&entry.get_call(slot).call) => self.advance_barrier(slot),
             Some(Phase::Parked | Phase::Refused) => match self.start_step(slot) {
                 Mode::Park => {}
                 mode => self.send_step_request(slot, StepRequest::Start(mode)),
@@ -266,6 +267,10 @@ impl Operation<'_> {
                 _ => {}
             }
         });
+        if awaits_verdict {
+            let lane = Lane::Barriers(get_caller_key(&entry.get_call(slot).call));
+            entry.ready_slots.extend(entry.lanes.get_first(lane));
+        }
         if is_newly_blocked {
             self.release_later_debits(slot);
         }

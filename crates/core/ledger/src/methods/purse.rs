@@ -1,6 +1,7 @@
 //! The methods of a purse and its facets that move no amount.
 
 use kenvat_protocol::Status;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_shard_state::Failure;
 
 use super::seizure::create_frozen_refusal;
@@ -16,7 +17,9 @@ use crate::store::require;
 impl Operation<'_> {
     /// Stops the debits of a spending facet at once, and ends when those that have left its purse have been credited or returned.
     fn close_facet(&mut self, facet: PurseKey, clearance: &Clearance<'_>) -> Result<Progress, Failure> {
-        let has_reservation = self.service.steps.has_reservation(facet);
+        // An earlier release would run the waiting step again, and find the facet closed.
+        let has_reservation =
+            self.service.steps.has_reservation(facet) && self.host.get_format_version() >= FORMAT_VERSION_5;
         return_if_waiting!((has_reservation && clearance.step.is_none()).then_some(Wait::Clearance));
         let result = match clearance.verdict {
             Verdict::Approved { .. } => Ok(()),

@@ -1,80 +1,105 @@
 //! Keeps a payout from changing the answer of a step that its caller's later offer [has overtaken](crate::entry).
 //!
-//! No payout can wait, and none says which offer has caused it. So any payout to the purse of a *guarded* step fails that step
-//! without effect, unless it is a debit that the purse covers without the payout.
+//! A waiting debit is safe if its purse *covers* it, together with the other debits that are counted there. Any other step is
+//! *guarded*. No payout can wait, and none says which offer has caused it. So any payout to the purse of a guarded step fails that
+//! step without effect, unless it has become covered.
 
+use kenvat_interface::Amount;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{OverloadCause, Status};
 use kenvat_shard_state::Refusal;
 
-use super::{IS_GUARDED, Lane, Step, Steps};
-use crate::call::Call;
+use super::{IS_COVERED, IS_GUARDED, Lane, Step, Steps};
 use crate::ids::PurseKey;
 use crate::lanes::Slot;
 use crate::messages::StepResult;
 use crate::operation::Operation;
 
-/// A payout visits all guarded steps of its purse. A further step confirms no guard, so the offers behind it wait for its end.
-const MAX_GUARDED_STEP_COUNT: usize = 256;
+/// A payout ends the guard of each step of its purse, so a further one fails at once.
+const MAX_GUARDED_STEP_COUNT: usize = 2048;
 
-#[cold]
-fn create_overtaken_refusal() -> Refusal {
-    let reason = "while the call waited, its purse got a payout that a later offer of its caller may have caused; repeat the call";
-    Refusal::new(Status::Overloaded, format!("{}: {reason}", OverloadCause::OverRate))
+/// Iterates over each item of `amount`, or `None` for its units, with their number.
+fn iterate_parts(amount: &Amount) -> impl Iterator<Item = (Option<u64>, u128)> {
+    let units = if let &Amount::Units(count @ 1..) = amount { Some((None, count.into())) } else { None };
+    amount.items().iter().map(|&item| (Some(item), 1)).chain(units)
+}
+
+impl Step {
+    fn get_debit(&self) -> Option<(PurseKey, &Amount)> {
+        self.purse.zip(self.call.get_debit_amount())
+    }
 }
 
 impl Steps {
-    /// Takes a step that has ended out of the totals of [`Operation::report_covered_debit`].
+    /// Adds the step in `slot` to the totals, and returns true, if it is a waiting debit that is not in them yet.
+    pub(super) fn count_debit(&mut self, slot: Slot) -> bool {
+        let step = self.records.get_unstored_fields(slot).expect("only an existing step is counted");
+        let Some((purse, amount)) = step.get_debit().filter(|_| step.is_waiting() && !step.is_counted) else {
+            return false;
+        };
+        iterate_parts(amount).for_each(|(item, count)| *self.debit_totals.entry((purse, item)).or_default() += count);
+        step.is_counted = true;
+        true
+    }
+
+    /// Takes a step that has ended out of the totals.
     #[inline]
     pub(super) fn uncount_debit(&mut self, step: &Step) {
-        if step.is_counted
-            && let Some((purse, amount)) = step.purse.zip(step.call.get_debit_amount())
-        {
-            let total = self.debit_totals.entry(purse).or_default();
-            *total -= u128::from(amount.count());
+        let Some((purse, amount)) = step.is_counted.then(|| step.get_debit()).flatten() else { return };
+        for (item, count) in iterate_parts(amount) {
+            let total = self.debit_totals.entry((purse, item)).or_default();
+            *total -= count;
             if *total == 0 {
-                self.debit_totals.remove(&purse);
+                self.debit_totals.remove(&(purse, item));
             }
         }
     }
 }
 
 impl Operation<'_> {
-    pub(super) fn guard_step(&mut self, slot: Slot) {
-        let steps = &mut self.service.steps;
-        let step = steps.get_step(slot);
-        if let Some(lane) = step.purse.filter(|_| !step.has_flag(IS_GUARDED)).map(Lane::Guarded) {
-            if steps.lanes.iterate(lane).nth(MAX_GUARDED_STEP_COUNT - 1).is_some() {
-                return;
-            }
-            if step.is_waiting() {
-                steps.lanes.push(lane, slot);
-            }
-            steps.modify_step(slot).flags |= IS_GUARDED;
-            steps.guarded_count += 1;
-        }
-        self.send_result(slot, StepResult::Guarded);
+    /// Returns whether the step is a debit whose purse has its amount, and with `includes_others` also the other counted ones.
+    fn is_covered(&mut self, slot: Slot, includes_others: bool) -> Result<bool, StateError> {
+        let (steps, store) = (&self.service.steps, &mut self.service.store);
+        let Some((purse, amount)) = steps.get_step(slot).get_debit() else { return Ok(false) };
+        let Some(row) = store.find_purse(purse, self.host)? else { return Ok(false) };
+        let get_total = |(item, count)| match includes_others {
+            true => steps.debit_totals.get(&(purse, item)).copied().unwrap_or(count),
+            false => count,
+        };
+        Ok(iterate_parts(amount).map(get_total).all(|total| total <= row.unit_balance.unwrap_or(1).into())
+            && (row.unit_balance.is_some() || store.check_debit(purse.into(), amount, self.host).is_ok()))
     }
 
-    /// Tells this shard's entry that a waiting debit needs no guard, if its purse covers it together with that entry's other waiting
-    /// debits. So a trader's offers do not wait for the verdicts on its other offers.
-    pub(super) fn report_covered_debit(&mut self, slot: Slot, call: &Call) -> Result<(), StateError> {
-        let steps = &mut self.service.steps;
-        let &Step { id, purse, is_counted, .. } = steps.get_step(slot);
-        let Some((purse, amount)) =
-            purse.zip(call.get_debit_amount()).filter(|_| id.entry == steps.shard && !is_counted)
-        else {
-            return Ok(());
-        };
-        steps.get_unstored_fields(slot).is_counted = true;
-        let total = steps.debit_totals.entry(purse).or_default();
-        *total += u128::from(amount.count());
-        let (total, store) = (*total, &mut self.service.store);
-        let is_covered = match store.find_purse(purse, self.host)?.and_then(|row| row.unit_balance) {
-            Some(balance) => total <= balance.into(),
-            None => store.check_debit(purse.into(), amount, self.host).is_ok(),
-        };
-        if is_covered {
+    pub(super) fn guard_step(&mut self, slot: Slot) -> Result<(), StateError> {
+        let step = self.service.steps.get_step(slot);
+        if let Some(lane) = step.purse.filter(|_| !step.has_flag(IS_GUARDED | IS_COVERED)).map(Lane::Guarded) {
+            let is_waiting = step.is_waiting();
+            self.service.steps.count_debit(slot);
+            let flag = if is_waiting && self.is_covered(slot, true)? { IS_COVERED } else { IS_GUARDED };
+            let steps = &mut self.service.steps;
+            if is_waiting && flag == IS_GUARDED {
+                if steps.guarded_count >= MAX_GUARDED_STEP_COUNT
+                    && steps.lanes.iterate(lane).nth(MAX_GUARDED_STEP_COUNT - 1).is_some()
+                {
+                    return self.fail_overtaken_step(slot);
+                }
+                steps.lanes.push(lane, slot);
+            }
+            steps.modify_step(slot).flags |= flag;
+            steps.guarded_count += usize::from(flag == IS_GUARDED);
+        }
+        self.send_result(slot, StepResult::Guarded);
+        Ok(())
+    }
+
+    /// Counts a debit that has to wait. If it is covered and from this shard's entry, that learns so without asking, and a trader's
+    /// offers do not wait for the verdicts on its other offers.
+    pub(super) fn report_covered_debit(&mut self, slot: Slot) -> Result<(), StateError> {
+        let step = self.service.steps.get_step(slot);
+        let is_local = step.id.entry == self.shard();
+        let is_newly_counted =
+            (is_local || step.has_flag(IS_GUARDED | IS_COVERED)) && self.service.steps.count_debit(slot);
+        if is_newly_counted && is_local && self.is_covered(slot, true)? {
             self.send_result(slot, StepResult::Guarded);
         }
         Ok(())
@@ -83,23 +108,28 @@ impl Operation<'_> {
     /// Must precede each credit of `purse` by a settlement.
     #[inline]
     pub fn fail_guarded_steps(&mut self, purse: PurseKey) -> Result<(), StateError> {
-        if self.service.steps.guarded_count == 0 || self.service.steps.lanes.is_empty(Lane::Guarded(purse)) {
+        if self.service.steps.guarded_count == 0 {
             return Ok(());
         }
-        let Some(row) = self.service.store.find_purse(purse, self.host)? else { return Ok(()) };
-        let mut remaining_count = row.unit_balance.unwrap_or(u64::MAX);
-        for slot in Vec::from_iter(self.service.steps.lanes.iterate(Lane::Guarded(purse))) {
-            self.charge_transition();
-            let call = self.service.steps.get_step(slot).call.clone();
-            if let Some(amount) = call.get_debit_amount()
-                && amount.count() <= remaining_count
-                && self.service.store.check_debit(purse.into(), amount, self.host).is_ok()
-            {
-                remaining_count -= amount.count();
-            } else {
-                self.end_step(slot, Some(Err(create_overtaken_refusal())))?;
+        // A debit that exceeds the balance by itself must not take others with it.
+        for includes_others in [false, true] {
+            for slot in Vec::from_iter(self.service.steps.lanes.iterate_backwards(Lane::Guarded(purse))) {
+                self.charge_transition();
+                if !self.is_covered(slot, includes_others)? {
+                    self.fail_overtaken_step(slot)?;
+                } else if includes_others {
+                    self.service.steps.leave_lanes(slot, |lane| matches!(lane, Lane::Guarded(_)));
+                }
             }
         }
         Ok(())
+    }
+
+    #[cold]
+    fn fail_overtaken_step(&mut self, slot: Slot) -> Result<(), StateError> {
+        let reason =
+            "the call has waited, and might now see a payout that a later offer of its caller has caused; repeat it";
+        let refusal = Refusal::new(Status::Overloaded, format!("{}: {reason}", OverloadCause::OverRate));
+        self.end_step(slot, Some(Err(refusal)))
     }
 }

@@ -36,6 +36,7 @@ use crate::store::{Access, KeyId};
 const FOLLOWS_APPROVAL: u8 = 1;
 /// See [`guards`].
 const IS_GUARDED: u8 = 1 << 1;
+const IS_COVERED: u8 = 1 << 2;
 
 /// Names a call in the whole cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -182,8 +183,8 @@ pub struct Steps {
     timers: BTreeSet<(u64, Slot)>,
     /// While it is 0, a payout needs no lookup for [`guards`].
     guarded_count: usize,
-    /// By purse, the amounts of the debits from this shard's entry that have had to wait, and have not ended.
-    debit_totals: HashMap<PurseKey, u128>,
+    /// By purse and item, the amounts of the waiting debits that are from this shard's entry, or have got a guard's request.
+    debit_totals: HashMap<(PurseKey, Option<u64>), u128>,
 }
 
 /// Returns the items to which `call` gives metadata.
@@ -246,6 +247,9 @@ impl Steps {
             match steps.get_step(slot).state {
                 State::Delegated => steps.set_state(slot, State::Unordered),
                 _ => steps.enter_state_lanes(slot),
+            }
+            if steps.get_step(slot).has_flag(IS_GUARDED | IS_COVERED) {
+                steps.count_debit(slot);
             }
             // No new debit may pass a freeze before that has run again.
             if let Step { ref call, purse: Some(purse), state: State::Executing(_), .. } = *steps.get_step(slot)

@@ -70,10 +70,7 @@ impl Operation<'_> {
                 self.service.steps.schedule_failure(slot);
                 Ok(())
             }
-            (StepRequest::Guard, Some(slot)) => {
-                self.guard_step(slot);
-                Ok(())
-            }
+            (StepRequest::Guard, Some(slot)) => self.guard_step(slot),
             (StepRequest::Finish(result), Some(slot)) => self.finish_reservation(slot, &result),
             // Only an entry that has lost turns submits a call twice.
             (_, None) | (StepRequest::Submit { .. }, Some(_)) => Ok(()),
@@ -275,7 +272,7 @@ impl Operation<'_> {
             Progress::ReplyPassed => return self.end_step(slot, None),
             Progress::Wait(wait) => {
                 self.record_step_wait(slot, call, wait);
-                self.report_covered_debit(slot, call)?;
+                self.report_covered_debit(slot)?;
             }
             Progress::Reserved(reservation, debit) => {
                 self.forget_verdict(slot);

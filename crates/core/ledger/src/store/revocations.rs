@@ -39,7 +39,7 @@ pub(super) fn delete_revocations(purse: PurseKey, last_epoch: Epoch, host: &mut 
 }
 
 impl Store {
-    /// Returns when the references to `purse` with `epoch` were revoked, if that is known.
+    /// Returns when the references to `purse` with `epoch` were revoked, if that is known and no reset of the time has followed.
     pub fn find_revocation_time(
         &self,
         purse: PurseKey,
@@ -47,6 +47,10 @@ impl Store {
         host: &mut dyn Host,
     ) -> Result<Option<CallTime>, StateError> {
         let starts: EpochStarts = read_record(get_revocation_key(purse), host)?.unwrap_or_default();
-        Ok(starts.into_iter().find(|start| Some(start.0) == epoch.checked_add(1)).map(|(_, time)| time))
+        Ok(starts
+            .into_iter()
+            .find(|start| Some(start.0) == epoch.checked_add(1))
+            .map(|(_, time)| time)
+            .filter(|time| !time.precedes_reset(host)))
     }
 }

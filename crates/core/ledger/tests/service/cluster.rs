@@ -128,6 +128,8 @@ pub struct Cluster {
     pub token: u64,
     /// The time of its shard at which the next call was made, if it has waited before its entry.
     pub stamp_us: Option<u64>,
+    /// That of the next ledgers.
+    pub policy_timeout_us: Option<u64>,
     ledger_count: u64,
 }
 
@@ -159,6 +161,7 @@ impl Cluster {
         let options = LedgerOptions {
             policy: has_policy.then_some(POLICY),
             is_seizable: Some(true),
+            policy_timeout_us: self.policy_timeout_us,
             ..LedgerOptions::new("coin", supply)
         };
         assert!(service.create_ledger(ledger, ACCOUNT, options, vec![ledger], host).is_ok());

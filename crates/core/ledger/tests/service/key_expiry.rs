@@ -2,7 +2,7 @@
 
 use kenvat_interface::{IdempotencyKey, Terms};
 use kenvat_protocol::Status;
-use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::message::{ObjectReference, TimeReset};
 use kenvat_shard_state::Host;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -60,10 +60,13 @@ impl Shop {
         }
     }
 
-    fn reset_time(&mut self) {
-        for Shard { host, .. } in &mut self.cluster.shards {
+    /// The shards after `shard_count` are added later.
+    fn reset_time(&mut self, shard_count: u32) {
+        for (shard, Shard { host, .. }) in (1..).zip(&mut self.cluster.shards) {
+            let reset = TimeReset { generation: 1, shard_count, previous_time_us: host.time.time_us };
+            host.time.resets = (shard <= shard_count).then(|| [reset].into());
             host.time.time_us -= std::mem::take(&mut host.time_lead_us);
-            host.time.origin.generation += 1;
+            host.time.origin.generation = u32::from(shard <= shard_count);
         }
     }
 }
@@ -165,8 +168,10 @@ fn new_keys_work_while_their_shard_is_ahead_and_after_its_reset() {
     assert_eq!(["a", "a"].map(|key| shop.pay(1, "transfer", key)), [Status::Overloaded, Status::Ok]);
     shop.cluster.advance_time(2 * RETENTION_US);
     assert_eq!(shop.pay(1, "transfer", "b"), Status::Ok);
-    shop.reset_time();
+    shop.reset_time(3);
     assert_eq!(shop.pay(3, "transfer", "c"), Status::Ok);
+    shop.cluster.advance_time(2 * RETENTION_US);
+    assert_eq!(shop.pay(4, "transfer", "from an added shard"), Status::Ok);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use kenvat_interface::{Amount, Handle, NoArguments, Outcome, Page, Receipt};
 use kenvat_ledger::ids::LedgerObject;
 use kenvat_ledger::settlement::{FeeShare, OfferShare, build_settlement};
 use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -383,6 +384,60 @@ fn local_debits_that_await_verdicts_defer_an_offer_only_if_their_purse_does_not_
 }
 
 #[test]
+fn guarded_debits_count_the_covered_ones_before_them() {
+    // The second number of transfers exceeds the limit of guarded steps.
+    for (shard, count) in [(1, 1), (2, 1), (2, 2100)] {
+        let mut cluster = Cluster::new();
+        let [gold, silver] = [true, false].map(|has_policy| cluster.create_ledger(has_policy));
+        let [purse, payee, other_source, source] = [(&gold, count), (&gold, 0), (&gold, 10), (&silver, 10)]
+            .map(|(mint, amount)| cluster.open_purse(mint, shard, amount));
+        cluster.start_offer(get_caller(3), &other_source, 1, &source, 10);
+        cluster.run_until_idle();
+        cluster.answer_request(0, true);
+        for _ in 0..=count {
+            cluster.start_call(get_caller(1), &purse, "transfer", &(REFERENCE, 1), &[&payee]);
+        }
+        let offer = cluster.start_offer(get_caller(1), &source, 1, &purse, 10);
+        cluster.advance_time(1_000_000);
+        cluster.fail_over(shard);
+        cluster.run_until_idle();
+        settle_open_offers(&mut cluster);
+        cluster.run_until_idle();
+        assert_eq!(cluster.get_status(offer), Some(Status::Ok), "{count} transfers");
+        (0..cluster.requests.len()).for_each(|_| cluster.answer_request(0, true));
+        cluster.run_until_idle();
+        assert_eq!(cluster.get_balance(&payee), count, "shard {shard}");
+    }
+}
+
+#[test]
+fn only_calls_of_its_destination_defer_an_offer_before_the_finalization() {
+    let (mut cluster, [destination, source, other_purse], _) = start_waiting_read();
+    cluster.shards.iter_mut().for_each(|shard| shard.host.format_version = FORMAT_VERSION_5 - 1);
+    cluster.start_offer(get_caller(1), &other_purse, 1, &other_purse, 1);
+    cluster.start_offer(get_caller(1), &source, 1, &destination, 1);
+    cluster.advance_time(60_000_000);
+    assert_eq!(cluster.offers.len(), 1);
+    cluster.stopped_shards.clear();
+    cluster.run_until_idle();
+    assert_eq!(cluster.offers.len(), 2);
+}
+
+/// See `journal/bugs/read-includes-later-payout.md`.
+#[test]
+#[should_panic(expected = "the offer waits for the outage")]
+fn known_issue_read_of_an_unavailable_purse_delays_no_offer_between_other_purses() {
+    let mut cluster = Cluster::new();
+    let mint = cluster.create_ledger(false);
+    let [source, far_purse] = [1, 3].map(|shard| cluster.open_purse(&mint, shard, 10));
+    cluster.stopped_shards.insert(3);
+    cluster.start_call(get_caller(1), &far_purse, "get_balance", &NoArguments, &[]);
+    cluster.start_offer(get_caller(1), &source, 1, &source, 1);
+    (0..10).for_each(|_| cluster.advance_time(1_000_000));
+    assert_eq!(cluster.offers.len(), 1, "the offer waits for the outage");
+}
+
+#[test]
 fn revocation_diverts_only_later_fees_whichever_arrives_first() {
     check_fees_around_a_revocation(None);
 }
@@ -393,8 +448,7 @@ fn revocation_diverts_only_later_fees_of_a_shard_that_was_added_after_a_reset() 
 }
 
 #[test]
-#[should_panic(expected = "is_revoked_first: false")]
-fn known_issue_revocation_on_a_shard_that_was_added_after_a_reset_diverts_no_earlier_fee() {
+fn revocation_on_a_shard_that_was_added_after_a_reset_diverts_no_earlier_fee() {
     check_fees_around_a_revocation(Some(3));
 }
 

@@ -4,6 +4,7 @@ use kenvat_interface::NoArguments;
 use kenvat_ledger::ids::LedgerObject;
 use kenvat_protocol::Status;
 use kenvat_protocol::message::ObjectReference;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -65,6 +66,17 @@ fn close_of_a_facet_stops_its_debits_at_once_and_is_answered_after_its_credits()
     cluster.run_until_idle();
     let statuses = [payment, closes[0], closes[1]].map(|call| cluster.replies[&call].status);
     assert_eq!(statuses, [Status::Ok, Status::Ok, Status::Retired]);
+}
+
+/// An earlier release would run a waiting `close` again, and fail it.
+#[test]
+fn close_of_a_facet_does_not_wait_before_the_finalization() {
+    let (mut cluster, _, [first, _, third]) = open_purses(false);
+    cluster.shards.iter_mut().for_each(|shard| shard.host.format_version = FORMAT_VERSION_5 - 1);
+    let facet = cluster.call(&first, "create_spending_facet", &(5,), &[]).get_reference();
+    cluster.stopped_shards.insert(3);
+    start_transfer(&mut cluster, get_caller(1), [&facet, &third], 1, None);
+    cluster.call(&facet, "close", &NoArguments, &[]).decode::<()>();
 }
 
 #[test]

@@ -5,7 +5,7 @@ use kenvat_protocol::Status;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::{ACCOUNT, POLICY, get_caller};
+use crate::cluster::{ACCOUNT, Cluster, POLICY, get_caller};
 use crate::order::get_seeds;
 use crate::waits::{open_purses, start_transfer};
 
@@ -100,6 +100,35 @@ fn read_of_the_policy_overtakes_its_own_payment_whose_verdict_does_not_come() {
         assert_eq!(cluster.get_status(payment), Some(Status::Ok));
         cluster.assert_nothing_waits();
     }
+}
+
+#[test]
+fn auditor_read_of_the_policy_overtakes_its_own_payment_before_the_verdict_times_out() {
+    for (caller, expected_status) in [(POLICY.vat, Some(Status::Ok)), (get_caller(2), None)] {
+        let mut cluster = Cluster::new();
+        cluster.policy_timeout_us = Some(2 * SECOND_US);
+        let mint = cluster.create_ledger(true);
+        let (purse, auditor) = (cluster.open_purse(&mint, 2, 1), cluster.call(&mint, "get_auditor", &NoArguments, &[]));
+        start_transfer(&mut cluster, caller, [&purse, &purse], 1, None);
+        let reads = [(); 2].map(|()| cluster.start_call(caller, &auditor.get_reference(), "get_usage", &(1,), &[]));
+        cluster.advance_time(SECOND_US);
+        assert_eq!(reads.map(|read| cluster.get_status(read)), [expected_status; 2]);
+        cluster.answer_request(0, true);
+        cluster.run_until_idle();
+        cluster.assert_nothing_waits();
+    }
+}
+
+#[test]
+fn cancel_overtakes_verdicts_that_keep_arriving() {
+    let (mut cluster, _, [first, second, _]) = open_purses(true);
+    (0..5).for_each(|_| _ = start_transfer(&mut cluster, get_caller(1), [&first, &second], 1, None));
+    let cancel = cluster.start_call(get_caller(1), &first, "cancel_offer", &(7,), &[]);
+    for _ in 0..3 {
+        cluster.advance_time(SECOND_US);
+        cluster.answer_request(0, true);
+    }
+    assert_eq!(cluster.get_status(cancel), Some(Status::Ok));
 }
 
 /// See `journal/bugs/second-transfer-seen-first.md`.
