@@ -14,3 +14,4 @@ down. The shard served nothing, although further machines were running.
 **What remains.** With no third machine the two still wait, and `kenvat status` says why. They cannot know whether one clock is ahead or the
 other behind. The later time could end offers early, and the earlier would shorten every timeout that is running when a third clock corrects
 it, so either choice would break the promise that one wrong clock makes nothing expire early.
+`known_issue_two_starting_nodes_whose_clocks_disagree_serve_without_a_third` shows the wait.

@@ -22,5 +22,6 @@ There, a merge may write 19 bytes for each that it frees, and tables are not rec
 (`background-disk-writes.md`). Neither was timed.
 
 **Limit.** A table whose live values exceed the available space cannot shrink.
+`known_issue_table_whose_live_values_exceed_the_available_space_shrinks` shows that.
 
 **Tests.** `crates/core/storage/tests/storage/reclamation.rs` and `follower_with_a_nearly_full_disk_frees_deleted_values`.

@@ -17,3 +17,4 @@ of the disk is available. Commits do not wait for the truncation of this part.
 
 **What remains.** A replica whose disk or link is slower than the load stays behind, and the newest turns then have two copies, as
 promised. [A replica that cannot catch up](../lagging-replicas.md) explains why the leader does not slow down for it.
+`known_issue_entries_get_a_third_copy_although_the_load_exceeds_a_disk` shows that the time has no bound.

@@ -1,5 +1,7 @@
 //! Catch-ups that are slow, as on a machine that is short of CPU time or disk bandwidth.
 
+use std::time::Duration;
+
 use crate::harness::{Cluster, get_worker_id, milliseconds, seconds};
 
 /// Returns an idle cluster whose state is `32 * value_bytes`, and whose worker 2 has lost its disk and is stopped.
@@ -137,4 +139,29 @@ fn catch_up_that_a_quorum_needs_is_not_limited_by_the_budget() {
         let stall = cluster.measure_stall(seconds(3));
         assert!(stall < milliseconds(500), "stall {stall:?} without worker {killed_index}");
     }
+}
+
+/// With 2,000 bytes in flight, worker 2 stores at most that much per `sync_duration`. The load is 20,000 bytes/s.
+fn assert_third_copy_within_30_s(sync_duration: Duration) {
+    let mut cluster = Cluster::new(1, 3, 1);
+    (cluster.options.max_group_inflight_bytes, cluster.options.max_message_bytes) = (2_000, 1_000);
+    cluster.start_all();
+    cluster.wait_until_converged();
+    cluster.machines[2].sync_duration = sync_duration;
+    cluster.run_for(seconds(60));
+    let expected_index = cluster.get_status(0).last_index;
+    cluster.run_for(seconds(30));
+    let last_index = cluster.get_status(2).last_index;
+    assert!(last_index >= expected_index, "entries have no third copy after 30 s: {last_index} of {expected_index}");
+}
+
+#[test]
+fn entries_get_a_third_copy_on_a_slow_disk_that_sustains_the_load() {
+    assert_third_copy_within_30_s(milliseconds(20));
+}
+
+#[test]
+#[should_panic(expected = "entries have no third copy after 30 s")]
+fn known_issue_entries_get_a_third_copy_although_the_load_exceeds_a_disk() {
+    assert_third_copy_within_30_s(seconds(1));
 }

@@ -5,6 +5,7 @@ mod commit;
 mod failover;
 mod forks;
 mod formation;
+mod handover;
 mod harness;
 mod membership;
 mod old_logs;

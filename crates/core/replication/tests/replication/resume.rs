@@ -1,5 +1,9 @@
 //! Rejoins while a replica is absent.
 
+use std::time::Duration;
+
+use kenvat_protocol::ShardId;
+
 use crate::harness::{Cluster, SHARD, milliseconds, seconds};
 
 #[track_caller]
@@ -135,4 +139,73 @@ fn replica_whose_disk_stalls_after_a_clean_stop_confirms_no_rolled_back_disk() {
     cluster.assert_unavailable();
     cluster.start_worker(0);
     cluster.assert_recovery();
+}
+
+/// Worker 0 stays away after a clean stop. Worker 3 shares only the second shard with workers 1 and 2, and its first
+/// sync takes `sync_duration`. Worker 1 starts 3 s after the others.
+fn assert_resumption_with_late_worker(sync_duration: Duration) {
+    let mut cluster = Cluster::new(1, 4, 2);
+    cluster.start_all();
+    cluster.wait_until_converged();
+    cluster.stop_cleanly(&[0, 1, 2, 3]);
+    let usual_duration = std::mem::replace(&mut cluster.machines[3].sync_duration, sync_duration);
+    start_workers(&mut cluster, &[2, 3]);
+    cluster.run_for(seconds(3));
+    cluster.machines[3].sync_duration = usual_duration;
+    cluster.start_worker(1);
+    cluster.run_for(seconds(30));
+    assert!(cluster.find_leader(ShardId(2)).is_some(), "the shard with three running replicas has no leader");
+    assert!(cluster.find_leader(SHARD).is_some(), "two cleanly stopped replicas do not resume");
+}
+
+#[test]
+fn late_replica_resumes_after_a_clean_stop() {
+    assert_resumption_with_late_worker(milliseconds(1));
+}
+
+#[test]
+#[should_panic(expected = "two cleanly stopped replicas do not resume")]
+fn known_issue_late_replica_resumes_although_a_disk_of_another_shard_has_stalled() {
+    assert_resumption_with_late_worker(seconds(6));
+}
+
+/// Kills worker 2, and pauses worker 1 for 3 s after `pause_delay`.
+fn assert_leader_after_outage_and_pause(pause_delay: Duration) {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.kill_worker(2);
+    cluster.run_for(pause_delay);
+    cluster.machines[1].is_paused = true;
+    cluster.run_for(seconds(3));
+    cluster.machines[1].is_paused = false;
+    cluster.run_for(seconds(30));
+    assert!(cluster.find_leader(SHARD).is_some(), "two intact voters wait for the third");
+}
+
+#[test]
+fn two_voters_serve_after_a_pause_that_follows_the_demotion_of_the_third() {
+    assert_leader_after_outage_and_pause(seconds(8));
+}
+
+#[test]
+#[should_panic(expected = "two intact voters wait for the third")]
+fn known_issue_two_voters_serve_after_a_pause_that_precedes_the_demotion_of_the_third() {
+    assert_leader_after_outage_and_pause(seconds(1));
+}
+
+#[test]
+#[should_panic(expected = "an intact voter and the returned replica wait for the stopped voter")]
+fn known_issue_one_of_two_voters_resumes_with_the_returned_third_replica() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.kill_worker(2);
+    cluster.wait_until(|cluster| cluster.get_voters(0) == [0, 1]);
+    cluster.run_for(seconds(1));
+    cluster.kill_worker(0);
+    cluster.start_worker(2);
+    cluster.run_for(seconds(10));
+    cluster.vouch_for_disks(0);
+    cluster.run_for(seconds(30));
+    assert!(
+        cluster.find_leader(SHARD).is_some(),
+        "an intact voter and the returned replica wait for the stopped voter"
+    );
 }

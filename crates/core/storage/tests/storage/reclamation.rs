@@ -79,6 +79,18 @@ fn merge_omits_the_tables_for_which_the_disk_has_no_room() {
 }
 
 #[test]
+#[should_panic(expected = "bytes remain")]
+fn known_issue_table_whose_live_values_exceed_the_available_space_shrinks() {
+    let mut harness = Harness::new(0);
+    commit_operations(&mut harness, 0..2000, Operation::Put(&[7; 1000]));
+    harness.run_ticks(30);
+    commit_operations(&mut harness, (0..2000).step_by(2), Operation::Delete);
+    harness.file_system.set_reported_space(DiskSpace { available_bytes: 500_000, total_bytes: 1 << 30 });
+    harness.storage.set_disk_nearly_full(true);
+    assert_space_freed(&mut harness, 600, 500_000);
+}
+
+#[test]
 fn nearly_full_disk_rewrites_no_table_for_a_few_deletions() {
     let mut harness = Harness::new(0);
     commit_operations(&mut harness, 0..1000, Operation::Put(&[7; 1000]));

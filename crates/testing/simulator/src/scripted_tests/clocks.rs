@@ -188,3 +188,34 @@ fn two_starting_replicas_whose_clocks_disagree_ask_a_node_outside_their_shards()
         Ok(())
     });
 }
+
+/// Restarts two of three nodes while the third stays down. The clock of one is ahead by `clock_offset_us`.
+fn restart_two_nodes_without_a_third(clock_offset_us: i64) {
+    run_script_with_seed(3, 0, async |simulation| {
+        form_cluster(simulation).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        simulation.sleep(Duration::from_secs(2)).await;
+        simulation.cluster.borrow_mut().nodes[2].is_decommissioned = true;
+        simulation.cluster.borrow_mut().stop_node(2, false);
+        // The third voter is demoted, so no rejoin waits for it.
+        simulation.sleep(Duration::from_secs(8)).await;
+        simulation.cluster.borrow_mut().nodes[1].clock_offset_us = clock_offset_us;
+        (0..2).for_each(|node_index| simulation.cluster.borrow_mut().stop_node(node_index, false));
+        let is_serving =
+            |cluster: &Cluster| cluster.iter_workers().any(|(_, worker)| !worker.get_status().shards.is_empty());
+        let result = simulation.run_with_timeout(Duration::from_secs(30), simulation.wait_until(is_serving)).await;
+        assert!(result.is_some(), "two nodes serve no shard with clock_offset_us {clock_offset_us}");
+        Ok(())
+    });
+}
+
+#[test]
+fn two_starting_nodes_whose_clocks_agree_serve_without_a_third() {
+    restart_two_nodes_without_a_third(0);
+}
+
+#[test]
+#[should_panic(expected = "two nodes serve no shard with clock_offset_us 60000000")]
+fn known_issue_two_starting_nodes_whose_clocks_disagree_serve_without_a_third() {
+    restart_two_nodes_without_a_third(60_000_000);
+}

@@ -191,6 +191,21 @@ fn node_whose_disk_stays_stalled_raises_an_alarm_and_is_not_ready() {
 }
 
 #[test]
+#[should_panic(expected = "an idle node is ready although its disk has hung for 30 s")]
+fn known_issue_idle_node_whose_disk_hangs_is_not_ready() {
+    run_script_with_seed(3, 0, async |simulation| {
+        form_cluster(simulation).await;
+        simulation.wait_until(Cluster::is_ready).await;
+        // The writes of the formation end.
+        simulation.sleep(Duration::from_secs(20)).await;
+        simulation.cluster.borrow_mut().nodes[1].disk_stalled_until = simulation.now() + Duration::from_secs(60);
+        simulation.sleep(Duration::from_secs(30)).await;
+        assert!(!simulation.cluster.borrow().is_ready(), "an idle node is ready although its disk has hung for 30 s");
+        Ok(())
+    });
+}
+
+#[test]
 fn replicas_leave_a_node_whose_disk_is_too_full_for_their_snapshots() {
     run_script(4, async |simulation| {
         let workloads = set_up_workloads(simulation).await?;
