@@ -21,12 +21,12 @@ Only the chosen options were built.
 ## What the queue must not delay
 
 A change that waits to create a facet on an unavailable shard delays the later ones of its subject, because its outcome decides theirs. The first version had no exception, and
-an independent test (`wallet_creation_survives_rotation`) showed that a thief's waiting change then blocks the owner's repair. The next call now fails the waiting changes in three cases:
+an independent test (`wallet_creation_survives_rotation`) showed that a thief's waiting change then blocks the owner's repair. The waiting changes now fail in three cases, the first two at the next call:
 
 | Case | Why |
 |---|---|
 | The home was rotated | They would fail anyway. |
 | The shard was restored | A forced salvage can lose the request, which would block the subject for good. |
-| It is a `delete_wallet`, and the first has waited 3 s | A revocation must not wait for the outage of a purse that the wallet does not even have yet. |
+| A `delete_wallet` is behind them, and the first [has waited 3 s](bugs/early-deletion-waits-for-outage.md) | A revocation must not wait for the outage of a purse that the wallet does not even have yet. |
 
 The tests are `change_that_waits_for_a_shard_delays_neither_a_deletion_nor_the_new_home` and `change_whose_request_a_salvage_may_have_lost_blocks_no_later_one`.

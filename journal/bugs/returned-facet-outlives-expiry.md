@@ -6,7 +6,7 @@
 
 **Cause.** A ledger returned every reference without a restriction.
 
-**Fix.** If an expiring reference is asked for a facet, a treasury or an auditor facet, the answer passes through the kernel of the caller's shard, which adds the expiry. It takes effect at
+**Fix.** If an expiring reference is asked for a facet, a treasury or an auditor facet, the ledger [adds the expiry](expiring-facet-is-overtaken-and-recovered.md) to its answer. It takes effect at
 `finalize-upgrade`. A call through a reference without a restriction pays one test.
 
 **What cannot be inherited.**

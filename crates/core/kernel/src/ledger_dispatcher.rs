@@ -12,7 +12,6 @@ use kenvat_shard_state::cost::{Credit, FUEL_PER_NANOSECOND, get_fuel_cost};
 use kenvat_shard_state::{Admission, Flow, Payer, WorkKind, create_overload_refusal, send_attestation};
 
 use crate::Context;
-use crate::built_in::BuiltInObjects;
 use crate::flow_receiver::FlowReceiver;
 use crate::metered_state::MeteredState;
 use crate::services::Services;
@@ -73,10 +72,6 @@ impl LedgerDispatcher<'_, '_> {
                 router.refuse_message(message, &create_overload_refusal(cause));
                 return Ok(());
             }
-        }
-        if matches!(&message.kind, MessageKind::Call { target, .. } if target.restriction.is_some()) {
-            BuiltInObjects { services: self.services, sessions: self.sessions, context: self.context }
-                .intercept_facet_reply(&mut message);
         }
         let token = self.sessions.take_token_id(&mut message, self.services, self.context)?;
         let ledger = message.receiver().get_ledger_vat();

@@ -5,6 +5,7 @@
 
 use kenvat_interface::{AccountPurse, PurseId};
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{AccountId, VatId};
 use kenvat_shard_state::{Failure, Host};
 
@@ -50,24 +51,40 @@ impl LedgerService {
         let mut operation = Operation::new(self, host);
         let heir = operation.host.resolve_heir(account)?;
         let (purses, next) = operation.service.store.list_all_account_purses(account, first, limit, operation.host)?;
+        let old_bytes = operation.host.get_usage(heir)?.ledger_bytes;
         let result = operation.sweep_purses((account, heir), &purses, limit);
+        record_inherited_bytes(heir, old_bytes, operation.host)?;
         operation.finish()?;
         result.map(|unfinished| unfinished.or(next))
     }
 
     /// Gives the journal of the partition `vat` to the heir of its `issuer`, if that is deleted. Returns the issuer or the heir.
+    ///
+    /// Version 0.4.0 would count the journal towards the heir's quota, so it stays until a deletion with format version 5.
     pub fn inherit_journal(
         &mut self,
         vat: VatId,
         issuer: AccountId,
         host: &mut dyn Host,
     ) -> Result<AccountId, StateError> {
-        let heir = host.resolve_heir(issuer)?;
+        let heir = if host.get_format_version() >= FORMAT_VERSION_5 { host.resolve_heir(issuer)? } else { issuer };
         if heir != issuer {
+            let old_bytes = host.get_usage(heir)?.ledger_bytes;
             self.journals.reassign_journal(vat, heir, host)?;
+            record_inherited_bytes(heir, old_bytes, host)?;
         }
         Ok(heir)
     }
+}
+
+/// Exempts the growth of the `ledger_bytes` of `heir` beyond `old_bytes` from its quota, so that a deletion cannot stop its calls.
+fn record_inherited_bytes(heir: AccountId, old_bytes: u64, host: &mut dyn Host) -> Result<(), StateError> {
+    let added_bytes = host.get_usage(heir)?.ledger_bytes.saturating_sub(old_bytes);
+    if added_bytes > 0 {
+        let inherited_bytes = &mut host.modify_usage(heir)?.disk.inherited_ledger_bytes;
+        *inherited_bytes = inherited_bytes.saturating_add(added_bytes);
+    }
+    Ok(())
 }
 
 impl Operation<'_> {

@@ -1,7 +1,8 @@
 //! A decoded call of a ledger, and the tables that say where each method runs and whether it needs approval.
 
 use kenvat_interface::{Amount, Operation as PolicyOperation, PolicyRequest, PurseId, Terms};
-use kenvat_protocol::message::{ObjectReference, ReplyTarget};
+use kenvat_protocol::codec::encode_value;
+use kenvat_protocol::message::{Expiry, ObjectReference, ReplyTarget};
 use kenvat_protocol::{ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +94,8 @@ pub enum Method {
     RevokePurse(PurseKey),
     /// Ends once these closed spending facets of a wallet have no reservation. Only the service itself calls it.
     AwaitFacets(Vec<PurseKey>),
+    /// A method that returns a facet, with the expiry of the reference that was called. Absent before format version 5.
+    WithExpiry(Box<Method>, Expiry),
 }
 
 /// An idempotency key.
@@ -392,6 +395,7 @@ impl Call {
                 terms.want.items().len() * MAX_ENCODED_ITEM_BYTES + terms.data.as_bytes().len()
             }
             Method::WaitForReceipt(key) => key.text.len(),
+            Method::WithExpiry(_, expiry) => encode_value(expiry).len(),
             Method::AwaitFacets(facets) => facets.len() * 2 * MAX_ENCODED_ITEM_BYTES,
             _ => 0,
         };
@@ -401,7 +405,14 @@ impl Call {
     }
 
     pub fn get_method_name(&self) -> &str {
-        match &self.method {
+        self.method.get_name()
+    }
+}
+
+impl Method {
+    fn get_name(&self) -> &str {
+        match self {
+            Method::WithExpiry(method, _) => method.get_name(),
             Method::Invalid(name) => name,
             Method::Transfer(transfer) => match transfer.kind {
                 TransferKind::Transfer => "transfer",

@@ -411,6 +411,7 @@ impl<'a> CallDecoder<'a> {
     fn create_offer(&mut self, name: OfferName, agent: Handle, destination: PurseRef, terms: Terms) -> Result<Method> {
         let agent = trim_restriction(self.get_reference(agent)?.clone(), &AGENT_METHODS);
         let mut destination = trim_restriction(self.get_reference(destination)?.clone(), &["deposit"]);
+        crate::expiring_facets::lift_inherited_expiry(&mut destination, self.time);
         crate::receipts::limit_receipt(self.message, &mut destination);
         let offer = Offer { name, agent, destination, terms, destination_check: DestinationCheck::Unsent };
         self.record_check(self.check_offer(&offer));

@@ -89,6 +89,7 @@ impl Call {
             GetItemMetadata { .. } => (METADATA, 0),
             // No call can name a new facet before it has that answer.
             Invalid(_) | GetId | GetLedger | GetFacet(_) | CreateSpendingFacet { .. } => (STATUS, 0),
+            WithExpiry(..) if matches!(self.target, LedgerObject::Purse(_)) => (STATUS, 0),
             ListHolds { .. } | InspectOffer { .. } | WaitForReceipt(_) => (STATUS | OFFERS, 0),
             // Its refund can cover a debit.
             CancelOffer { .. } => (STATUS, OFFERS | BALANCE),
@@ -99,7 +100,9 @@ impl Call {
             Configure(_) => (0, SETTINGS),
             Query(_) | RecoverPurses { .. } => (ALL_PURSES, 0),
             RevokeMint | RevokePurse(_) => (0, STATUS),
-            CreatePurse(_) | GetInfo | GetTreasury | GetAuditor | RecoverMint | AwaitFacets(_) => (0, 0),
+            CreatePurse(_) | GetInfo | GetTreasury | GetAuditor | RecoverMint | AwaitFacets(_) | WithExpiry(..) => {
+                (0, 0)
+            }
         };
         Footprint::new(reads, writes)
     }

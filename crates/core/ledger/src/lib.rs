@@ -21,6 +21,7 @@ mod diversions;
 mod encoding;
 mod entry;
 pub mod escrow_messages;
+mod expiring_facets;
 mod footprint;
 pub mod ids;
 pub mod journal;

@@ -2,7 +2,7 @@
 
 use kenvat_interface::{Encode, Error, Handle};
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Payload, Reference, ReplyTarget};
+use kenvat_protocol::message::{Expiry, Message, MessageKind, ObjectReference, Payload, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::cost::FREE_OUTPUT_BYTES;
@@ -66,6 +66,14 @@ impl Answer {
 
     pub fn from_reference(reference: ObjectReference) -> Self {
         Self::from_references(&NEXT_REFERENCE, [reference])
+    }
+
+    pub fn limit_expiry(self, expiry: &Expiry) -> Self {
+        let references = self.references.into_iter().map(|reference| match reference {
+            Reference::Object(object) => Reference::Object(object.limit_expiry(expiry)),
+            reference => reference,
+        });
+        Self { references: references.collect(), ..self }
     }
 
     /// Returns null, or the first reference to a new purse.

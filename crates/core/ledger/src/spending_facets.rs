@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kenvat_protocol::AccountId;
-use kenvat_protocol::message::{ObjectReference, ReplyTarget};
+use kenvat_protocol::message::{Expiry, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_shard_state::{Failure, Host};
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,8 @@ pub struct WalletFacetOrder {
     pub purse: PurseObject,
     pub limit: u64,
     pub period_us: Option<u64>,
-    /// The facet of `purse` in the wallet that is being replaced.
-    pub predecessor: Option<PurseKey>,
+    /// The facets of `purse` in the wallet that is being replaced.
+    pub predecessors: Vec<PurseKey>,
 }
 
 impl LedgerService {
@@ -35,16 +35,24 @@ impl LedgerService {
         order: WalletFacetOrder,
         host: &mut dyn Host,
     ) -> Result<ObjectReference, Failure> {
-        let WalletFacetOrder { account, subject, purse, limit, period_us, predecessor } = order;
+        let WalletFacetOrder { account, subject, purse, limit, period_us, predecessors } = order;
         let mut operation = Operation::new(self, host);
         let settings = operation.load_settings(purse.key.ledger())?;
         operation.service.store.resolve_purse(purse.key, purse.epoch, operation.host)?;
-        let key =
-            operation.create_spending_facet(purse.key, (limit, period_us), Some(subject), account.into(), &settings)?;
-        if let Some(predecessor) = predecessor {
+        let key = operation.create_spending_facet(
+            purse.key,
+            (limit, period_us, &Expiry::Never),
+            Some(subject),
+            account.into(),
+            &settings,
+        )?;
+        for &predecessor in &predecessors {
             operation.service.store.share_subject_keys(predecessor, true, operation.host)?;
         }
-        operation.service.store.share_subject_keys(key, false, operation.host)?;
+        // A predecessor can still get a call after its repeat has reached the new facet.
+        for facet in predecessors.into_iter().chain([key]) {
+            operation.service.store.share_subject_keys(facet, false, operation.host)?;
+        }
         operation.finish()?;
         Ok(PurseObject { key, epoch: 0, facet: Facet::Spending }.to_reference())
     }
@@ -90,7 +98,7 @@ impl Operation<'_> {
     pub fn create_spending_facet(
         &mut self,
         purse: PurseKey,
-        (limit, period_us): (u64, Option<u64>),
+        (limit, period_us, expiry): (u64, Option<u64>, &Expiry),
         subject: Option<String>,
         owner: Owner,
         settings: &Settings,
@@ -98,7 +106,7 @@ impl Operation<'_> {
         self.register_account(settings.ledger, owner.account)?;
         let (store, count) = (&mut self.service.store, settings.partition_count());
         let key = store.create_spending_facet(purse, limit, purse.get_partition(count), count, owner, self.host)?;
-        store.set_facet_terms(key, period_us, subject, owner, self.host)?;
+        store.set_facet_terms(key, (period_us, expiry), subject, owner, self.host)?;
         Ok(key)
     }
 }

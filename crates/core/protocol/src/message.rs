@@ -130,11 +130,12 @@ impl ObjectReference {
         Ok(Self { vat: self.vat, object_id: self.object_id, restriction })
     }
 
-    /// Returns a reference that also ends at `expiry`.
-    pub fn limit_expiry(self, expiry: &Expiry) -> Self {
-        let add_limit =
-            |reference: Self, limit| reference.attenuate(None, Some(limit)).expect("only methods can exceed a limit");
-        expiry.iter_limits().fold(self, add_limit)
+    /// Returns a reference that also ends at `expiry`, which is that of the reference that returns it.
+    pub fn limit_expiry(mut self, expiry: &Expiry) -> Self {
+        if *expiry != Expiry::Never {
+            Arc::make_mut(self.restriction.get_or_insert_default()).expiry.inherit_limits(expiry);
+        }
+        self
     }
 
     #[inline]

@@ -117,9 +117,9 @@ define_tables! {
     LEDGER_PAGES = 134;
     /// `[vat, spending facet]`: its account.
     FACET_ACCOUNTS = 135;
-    /// `[vat, spending facet]`: its period and its subject, if it has either.
+    /// `[vat, spending facet]`: its period, its subject and its expiry, if it has any.
     FACET_TERMS = 200;
-    /// `[vat, purse, subject hash]`: the wallet's facet from format version 4 under whose id the subject's keys of that purse are.
+    /// `[vat, purse, subject hash]`: the wallet's facets from format version 4 under whose ids the subject's keys of that purse are.
     ADOPTED_KEY_SCOPES = 186;
     /// `[vat, purse]`: its listener, and who is charged for that.
     PURSE_LISTENERS = 136;

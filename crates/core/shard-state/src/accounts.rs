@@ -401,7 +401,9 @@ impl Accounts {
     }
 
     pub fn get_unused_ledger_bytes(&self, account: AccountId) -> u64 {
-        self.get_quotas(account).max_shard_ledger_bytes.saturating_sub(self.get_usage(account).ledger_bytes)
+        self.get_quotas(account)
+            .max_shard_ledger_bytes
+            .saturating_sub(self.get_usage(account).get_limited_ledger_bytes())
     }
 
     /// A token for less than its whole account leaves half of the quota to its owner.

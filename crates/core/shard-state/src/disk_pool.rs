@@ -41,9 +41,18 @@ pub struct DiskUsage {
     /// The references, timers and logs of the vats that have many.
     pub entry_bytes: u64,
     pub module_bytes: u64,
+    /// What deleted accounts have added to `ledger_bytes`. The account pays for it, but its quota does not count it.
+    #[serde(deserialize_with = "kenvat_protocol::codec::decode_trailer")]
+    pub inherited_ledger_bytes: u64,
 }
 
 impl Usage {
+    /// Returns what counts towards `max_shard_ledger_bytes`.
+    #[inline]
+    pub fn get_limited_ledger_bytes(&self) -> u64 {
+        self.ledger_bytes.saturating_sub(self.disk.inherited_ledger_bytes)
+    }
+
     pub(crate) fn get_stored_heap_bytes(&self) -> u64 {
         self.heap_bytes.saturating_sub(self.disk.unstored_heap_bytes)
     }

@@ -116,6 +116,8 @@ impl StorageAllowance {
             quota.min(self.get_remainder(own_bytes, usage).unwrap_or(bytes).saturating_add(unstored_bytes))
         };
         let (disk, event_bytes) = (&usage.disk, usage.session_event_bytes + usage.session_slot_bytes);
+        // The disk's limit counts what the quota does not.
+        let inherited_bytes = usage.ledger_bytes - usage.get_limited_ledger_bytes();
         Quotas {
             max_shard_heap_bytes: lower_quota(
                 quotas.max_shard_heap_bytes,
@@ -123,10 +125,11 @@ impl StorageAllowance {
                 disk.unstored_heap_bytes,
             ),
             max_shard_ledger_bytes: lower_quota(
-                quotas.max_shard_ledger_bytes,
+                quotas.max_shard_ledger_bytes.saturating_add(inherited_bytes),
                 usage.get_stored_ledger_bytes(),
                 disk.unstored_journal_bytes,
-            ),
+            )
+            .saturating_sub(inherited_bytes),
             max_session_event_bytes: lower_quota(quotas.max_session_event_bytes, event_bytes, 0),
             max_shard_result_bytes: quotas.max_shard_result_bytes.min(bytes),
             max_references: quotas.max_references.min(max_entry_count),

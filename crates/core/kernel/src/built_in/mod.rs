@@ -13,7 +13,6 @@ mod control;
 mod control_rotation;
 mod directory;
 mod event_log;
-mod expiring_facets;
 mod exported_tokens;
 mod holdings;
 mod home;
@@ -58,6 +57,7 @@ pub use self::exported_tokens::create_unlist_message;
 use self::peer::{Caller, Continuation, PeerRequest, PendingCall};
 pub use self::registry::{create_stale_shard_key, register_converted_ledger};
 pub use self::restored_tokens::write_token_revocations;
+pub use self::wallet_queue::restore_wallet_timeouts;
 pub use self::wallets::is_wallet;
 use crate::Context;
 use crate::home_record::{create_retired_home_refusal, is_home};
@@ -139,6 +139,10 @@ impl BuiltInObjects<'_, '_> {
     /// The resulting requests to this shard's kernel run at once, so that no message that is already queued overtakes them.
     pub fn deliver_message(&mut self, message: Message) -> Result<(), StateError> {
         self.handle_and_charge_message(message)?;
+        self.run_own_requests()
+    }
+
+    fn run_own_requests(&mut self) -> Result<(), StateError> {
         while let Some(request) = self.services.own_requests.pop_front() {
             self.handle_and_charge_message(request)?;
         }

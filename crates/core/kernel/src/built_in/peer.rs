@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::events::AdministrativeEvent;
-use kenvat_protocol::message::{Expiry, Message, MessageKind, ObjectReference, ReplyTarget};
+use kenvat_protocol::message::{Message, MessageKind, ObjectReference, ReplyTarget};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::tables::{PENDING_CALLS, create_key};
 use kenvat_protocol::{AccountId, CodeHash, ShardId, Status, TokenHash, VatId};
@@ -219,8 +219,6 @@ pub enum Continuation {
     /// Like `UsageQueryWithScope`, but the caller gets null.
     StatusChange(UsageQuery, QueryScope),
     FacetClosure(FacetClosure),
-    /// Waits for a ledger's facet, which gets this expiry.
-    ExpiringFacet(Expiry),
     /// Waits for the outcome of the action whose event is recorded.
     Action(AdministrativeEvent),
     /// Waits for the facet that a wallet's change had requested before it failed.
@@ -501,9 +499,6 @@ impl BuiltInObjects<'_, '_> {
             }
             Continuation::Wallet(task) => self.continue_wallet_task(task, pending_call.caller, status, reply)?,
             Continuation::FacetClosure(closure) => self.continue_facet_closure(closure, pending_call.caller)?,
-            Continuation::ExpiringFacet(expiry) => {
-                self.forward_expiring_facet(expiry, pending_call.caller, status, reply)
-            }
             Continuation::UnusedFacet => self.close_unused_facet(pending_call.caller.account, reply),
             Continuation::Action(event) => self.finish_action(event, pending_call.caller, status, reply)?,
             Continuation::Holdings(page) => {

@@ -117,7 +117,7 @@ fn create_task(call: &Call<'_>, options: &[u8], may_replace: bool) -> Result<Wal
 impl BuiltInObjects<'_, '_> {
     /// `purse` is one of those whose facets `task` changes. The deletion of a missing wallet has none.
     fn start_wallet_task(&mut self, call: &Call<'_>, mut task: WalletTask, purse: Option<PurseKey>) -> MethodResult {
-        self.abort_stale_changes(call, &task.subject, task.is_deletion() && purse.is_some())?;
+        self.abort_stale_changes(call, &task.subject)?;
         if !self.has_format_version_5() {
             let account = task.account;
             if let Some(purse) = purse {
@@ -156,7 +156,10 @@ impl BuiltInObjects<'_, '_> {
     }
 
     /// Runs `next_task` and those behind it, until one awaits a shard.
-    fn advance_wallet_tasks(&mut self, mut next_task: Option<(WalletTask, Caller)>) -> Result<(), StateError> {
+    pub(super) fn advance_wallet_tasks(
+        &mut self,
+        mut next_task: Option<(WalletTask, Caller)>,
+    ) -> Result<(), StateError> {
         while let Some((mut task, caller)) = next_task {
             match self.run_wallet_step(&mut task, caller) {
                 Ok(Some(call_id)) => {
@@ -251,10 +254,11 @@ impl BuiltInObjects<'_, '_> {
             let call = outgoing::Call::new(purse.to_reference(), "create_spending_facet", &(limit, period_us, subject));
             return self.await_ledger_call(account, call);
         };
-        let mut old_facets = old_wallet.into_iter().flat_map(|wallet| wallet.contents.iterate_facets());
-        let predecessor = old_facets.find(|&(old_purse, _)| old_purse == purse.key).map(|(_, facet)| facet);
+        let old_facets = old_wallet.into_iter().flat_map(|wallet| wallet.contents.iterate_facets());
+        let predecessors =
+            old_facets.filter(|&(old_purse, _)| old_purse == purse.key).map(|(_, facet)| facet).collect();
         let request =
-            WalletRequest::CreateFacet(WalletFacetOrder { account, subject, purse, limit, period_us, predecessor });
+            WalletRequest::CreateFacet(WalletFacetOrder { account, subject, purse, limit, period_us, predecessors });
         let reply = self.create_reply_target(call_id);
         self.send_request(account, purse.key.shard(), &PeerRequest::Wallet(request), Some(reply));
         reply.call_id
@@ -335,7 +339,7 @@ pub fn delete_wallet(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> M
 /// It waits only for the changes that can create or delete the wallet.
 pub fn get_wallet(objects: &mut BuiltInObjects<'_, '_>, call: &Call<'_>) -> MethodResult {
     let ((subject,), account): ((String,), _) = (call.decode_arguments()?, call.owner_account());
-    objects.abort_stale_changes(call, &subject, false)?;
+    objects.abort_stale_changes(call, &subject)?;
     let exists = objects.find_wallet(account, &subject)?.is_some();
     if !objects.may_change_existence(account, &subject, exists)? {
         return Ok(Outcome::Reply(Value::Reference(objects.issue_wallet(account, &subject)?)));

@@ -1,6 +1,7 @@
 //! Orders the [changes](super::wallet_changes) of one subject's wallet and their answers, and bounds those of one account.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use kenvat_ledger::ids::PurseObject;
 use kenvat_protocol::codec::encode_value;
@@ -14,12 +15,14 @@ use serde::{Deserialize, Serialize};
 use super::peer::{Caller, Continuation, PendingCall};
 use super::wallet_changes::{FacetsByShard, WalletTask};
 use super::{BuiltInObjects, Call};
+use crate::Context;
 use crate::home_record::create_retired_home_refusal;
+use crate::services::Services;
 
 /// Bounds the work of one reply, after which all tasks of a subject can end.
 const MAX_SUBJECT_TASK_COUNT: usize = 256;
 const MAX_ACCOUNT_TASK_BYTES: u64 = 64 << 20;
-/// A deletion that arrives when the running change has waited this long fails that one and those behind it.
+/// Once the running change has waited this long, a deletion behind it fails all changes that are ahead of it.
 const MAX_DELETION_WAIT_US: u64 = 3_000_000;
 /// What a task weighs besides its encoding, for its keys and its requests.
 const TASK_OVERHEAD_BYTES: u64 = 256;
@@ -61,6 +64,30 @@ pub struct FacetClosure {
     missing_reply_count: u32,
 }
 
+impl SubjectQueue {
+    fn find_deletion_index(&self) -> Option<usize> {
+        self.tasks.iter().position(|&(_, is_deletion)| is_deletion)
+    }
+
+    /// Sets the timeout of the running task, if a deletion waits behind it.
+    fn schedule_timeout(&self, key: StateKey, services: &mut Services, context: &Context<'_>) {
+        if self.find_deletion_index().is_some_and(|index| index > 0) {
+            let wait_us = services.vats.get_time_us(context.clock).abs_diff(self.start_time_us);
+            let deadline = context.clock.now + Duration::from_micros(MAX_DELETION_WAIT_US.saturating_sub(wait_us));
+            services.wallet_timeouts.insert((deadline, key, self.tasks[0].0));
+        }
+    }
+}
+
+/// Sets the timeouts of an earlier leader again.
+pub fn restore_wallet_timeouts(services: &mut Services, context: &mut Context<'_>) -> Result<(), StateError> {
+    let range = StateKey::get_prefix_range(WALLET_QUEUES, &[]);
+    for (key, queue) in services.overlay.scan_records::<SubjectQueue>(context.state, range, usize::MAX)? {
+        queue.schedule_timeout(key, services, context);
+    }
+    Ok(())
+}
+
 fn create_queue_key(account: AccountId, subject: &str) -> StateKey {
     create_name_key(WALLET_QUEUES, account.0, subject)
 }
@@ -84,17 +111,10 @@ impl BuiltInObjects<'_, '_> {
 
     /// Fails the subject's changes for which `call` must not wait. It must precede each new task.
     ///
-    /// A forced salvage can lose a request or its reply, and so can follow any restore. The tasks of a rotated home will fail anyway. A
-    /// deletion that `ends_wallet` is a revocation, which no outage of another purse's shard may delay.
-    pub(super) fn abort_stale_changes(
-        &mut self,
-        call: &Call<'_>,
-        subject: &str,
-        ends_wallet: bool,
-    ) -> Result<(), StateError> {
+    /// A forced salvage can lose a request or its reply, and so can follow any restore. The tasks of a rotated home will fail anyway.
+    pub(super) fn abort_stale_changes(&mut self, call: &Call<'_>, subject: &str) -> Result<(), StateError> {
         let (account, key) = (call.owner_account(), create_queue_key(call.owner_account(), subject));
         let Some(mut queue) = self.read_record::<SubjectQueue>(key)? else { return Ok(()) };
-        let wait_us = self.services.vats.get_time_us(self.context.clock).abs_diff(queue.start_time_us);
         let mut call_ids = Vec::from_iter(queue.tasks.drain(..).map(|(call_id, _)| call_id));
         let first_task_id = call_ids.first().copied();
         let refusal = if queue.id_epoch != read_id_epoch(self.context.state)? {
@@ -102,12 +122,53 @@ impl BuiltInObjects<'_, '_> {
             Refusal::new(Status::Abandoned, "a restore has interrupted the change of the wallet; repeat it")
         } else if queue.home_object_id != call.target.object_id {
             create_retired_home_refusal()
-        } else if ends_wallet && wait_us >= MAX_DELETION_WAIT_US {
-            Refusal::new(Status::Conflict, "the wallet was deleted while the call waited for the shard of a purse")
         } else {
             return Ok(());
         };
         self.save_queue(key, &queue);
+        self.fail_queued_calls(account, (call_ids, first_task_id), &refusal)
+    }
+
+    /// Handles the next timeout that has passed. The deletion of an existing wallet is a revocation, which no outage of another
+    /// purse's shard may delay.
+    #[inline]
+    pub fn run_wallet_timeout(&mut self) -> Result<(), StateError> {
+        match self.services.wallet_timeouts.first() {
+            Some(&(deadline, key, call_id)) if deadline <= self.context.clock.now => {
+                self.services.wallet_timeouts.pop_first();
+                self.run_waiting_deletion(key, call_id)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails the tasks ahead of the first deletion of the queue `key` and runs it, if the task `call_id` is still running.
+    fn run_waiting_deletion(&mut self, key: StateKey, call_id: u64) -> Result<(), StateError> {
+        let mut queue = self.read_queue(key)?;
+        let Some(index) = queue.find_deletion_index().filter(|_| queue.tasks[0].0 == call_id) else { return Ok(()) };
+        let Some(PendingCall { continuation: Continuation::Wallet(task), .. }) =
+            self.read_record(create_key(PENDING_CALLS, call_id))?
+        else {
+            return Err(create_missing_call_error(call_id));
+        };
+        if self.find_wallet(task.account, &task.subject)?.is_none() {
+            return Ok(());
+        }
+        let call_ids = Vec::from_iter(queue.tasks.drain(..index).map(|(call_id, _)| call_id));
+        let reason = "the wallet was deleted while the call waited for the shard of a purse";
+        self.fail_queued_calls(task.account, (call_ids, Some(call_id)), &Refusal::new(Status::Conflict, reason))?;
+        let deletion = self.start_first_task(key, queue)?;
+        self.advance_wallet_tasks(deletion)?;
+        self.run_own_requests()
+    }
+
+    /// `call_ids` have left their queue. Among them, `first_task_id` awaits a facet.
+    fn fail_queued_calls(
+        &mut self,
+        account: AccountId,
+        (call_ids, first_task_id): (Vec<u64>, Option<u64>),
+        refusal: &Refusal,
+    ) -> Result<(), StateError> {
         for call_id in call_ids {
             let PendingCall { caller, continuation } = self.take_queued_call(call_id)?;
             match continuation {
@@ -164,7 +225,11 @@ impl BuiltInObjects<'_, '_> {
             (create_queue_key(task.account, &task.subject), create_key(WALLET_TASK_BYTES, task.account.0));
         let (mut queue, charged_bytes) = (self.read_queue(key)?, TASK_OVERHEAD_BYTES + encode_value(task).len() as u64);
         let total_bytes = self.read_record::<u64>(bytes_key)?.unwrap_or(0) + charged_bytes;
-        if queue.tasks.len() + queue.closures.len() >= MAX_SUBJECT_TASK_COUNT || total_bytes > MAX_ACCOUNT_TASK_BYTES {
+        let is_full =
+            queue.tasks.len() + queue.closures.len() >= MAX_SUBJECT_TASK_COUNT || total_bytes > MAX_ACCOUNT_TASK_BYTES;
+        // Only a repeated deletion can be refused. Each other one follows a creation, which these limits bound.
+        let is_exempt = task.is_deletion() && !queue.tasks.back().is_some_and(|&(_, is_deletion)| is_deletion);
+        if is_full && !is_exempt {
             let flow_control = &mut self.services.router.flow_control;
             return Err(flow_control.count_refusal(call.caller.account, RefusalRule::BuiltInWork).into());
         }
@@ -175,7 +240,11 @@ impl BuiltInObjects<'_, '_> {
         if is_first {
             queue.start_time_us = self.services.vats.get_time_us(self.context.clock);
         }
+        let had_deletion = queue.find_deletion_index().is_some();
         queue.tasks.push_back((call_id, task.is_deletion()));
+        if !had_deletion {
+            queue.schedule_timeout(key, self.services, self.context);
+        }
         self.save_queue(key, &queue);
         if !is_first {
             self.save_pending_call(call_id, &PendingCall::new(call, Continuation::Wallet(std::mem::take(task))));
@@ -194,7 +263,17 @@ impl BuiltInObjects<'_, '_> {
         let key = create_queue_key(task.account, &task.subject);
         let mut queue = self.read_queue(key)?;
         queue.tasks.pop_front();
+        self.start_first_task(key, queue)
+    }
+
+    /// Saves `queue`, and returns its first task, which the caller must run.
+    fn start_first_task(
+        &mut self,
+        key: StateKey,
+        mut queue: SubjectQueue,
+    ) -> Result<Option<(WalletTask, Caller)>, StateError> {
         queue.start_time_us = self.services.vats.get_time_us(self.context.clock);
+        queue.schedule_timeout(key, self.services, self.context);
         self.save_queue(key, &queue);
         let Some(&(call_id, _)) = queue.tasks.front() else { return Ok(None) };
         match self.take_queued_call(call_id)? {

@@ -9,7 +9,7 @@ mod queries;
 pub mod quota_progress;
 pub mod session_usage;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use kenvat_channels::Channels;
 use kenvat_flow_control::{FlowControl, Transport};
@@ -64,6 +64,8 @@ pub struct Services {
     pub quota_distribution: QuotaDistribution,
     pub quota_copy: QuotaCopy,
     pub pending_pages: PendingPages,
+    /// The deadline, the queue and the id of each change of a wallet behind which a deletion has waited.
+    pub wallet_timeouts: BTreeSet<(Timestamp, StateKey, u64)>,
     pub token_usages: TokenUsages,
     /// For each account, when its rate has covered the commands that its sessions have admitted beyond its event quota.
     pub released_command_times: HashMap<AccountId, Timestamp>,
@@ -109,6 +111,7 @@ impl Services {
             known_shard_count: overlay.read_record(context.state, KNOWN_SHARD_COUNT_KEY)?.unwrap_or(0),
             quota_distribution: QuotaDistribution::open(&overlay, context.state)?,
             pending_pages: PendingPages::default(),
+            wallet_timeouts: BTreeSet::new(),
             token_usages: TokenUsages::default(),
             released_command_times: HashMap::default(),
             placement_cursor: context.runtime.rng.random(),

@@ -80,6 +80,7 @@ impl Operation<'_> {
         }
         let (caller, ledger) = (message.sender, reference.vat.get_ledger_vat());
         let (mut method, error) = CallDecoder::new(message, ledger, self.host.get_time()).decode_method(target, method);
+        crate::expiring_facets::attach_expiry(&mut method, reference, self.host);
         if let Method::CreatePurse(placement) | Method::Withdraw(Withdrawal { placement, .. }) = &mut method
             && *placement == Placement::CallerShard
             && !self.service.store.has_free_row(message.account, self.host)?

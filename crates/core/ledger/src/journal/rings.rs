@@ -146,7 +146,7 @@ impl Journals {
             new_count += u64::from(self.rings.find_ring(vat, host)?.is_none());
         }
         let (quota, used_bytes) =
-            (host.get_quotas(issuer)?.max_shard_ledger_bytes, host.get_usage(issuer)?.ledger_bytes);
+            (host.get_quotas(issuer)?.max_shard_ledger_bytes, host.get_usage(issuer)?.get_limited_ledger_bytes());
         require!(
             size.entry_count.saturating_mul(new_count)
                 <= quota.min(i64::MAX as u64).saturating_sub(used_bytes) / ENTRY_BYTES,

@@ -121,7 +121,8 @@ impl Operation<'_> {
             LedgerObject::Purse(purse) => purse.key,
             _ => PurseKey { vat: call.ledger, id: MINT_SCOPE },
         };
-        self.service.store.locate_key(scope, call.owner.account, &key.text, self.host)
+        let is_reserved = |id| self.service.steps.find_key_reservation(id).is_some();
+        self.service.store.locate_reserved_key((scope, call.owner.account), &key.text, is_reserved, self.host)
     }
 
     /// Returns the epoch of the call's target, unless that cannot use keys any more.

@@ -27,7 +27,7 @@ fn check_creator(is_creator: bool, call: &Call, subject: &str) -> Result<(), Fai
 }
 
 impl Operation<'_> {
-    pub(super) fn run_ledger_method(
+    pub fn run_ledger_method(
         &mut self,
         call: &Call,
         settings: &Settings,

@@ -10,6 +10,7 @@ mod waiters;
 
 use std::collections::BTreeSet;
 
+use kenvat_protocol::message::Expiry;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{ShardId, VatId};
 use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
@@ -101,7 +102,12 @@ impl Operation<'_> {
             (&Method::SetPurseFrozen { is_frozen, .. }, _) => {
                 self.set_purse_frozen(call, is_frozen, settings, clearance)
             }
-            (_, LedgerObject::Purse(target)) => self.run_purse_method(call, target, settings, clearance),
+            (Method::WithExpiry(method, expiry), _) => {
+                self.run_expiring_method(call, (method, expiry), settings, clearance)
+            }
+            (_, LedgerObject::Purse(target)) => {
+                self.run_purse_method(call, (target, &Expiry::Never), settings, clearance)
+            }
             _ => self.run_ledger_method(call, settings, clearance),
         };
         if let (Some(key), Err(Failure::Refused(refusal))) = (key, &result) {

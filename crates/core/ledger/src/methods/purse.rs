@@ -1,6 +1,7 @@
 //! The methods of a purse and its facets that move no amount.
 
 use kenvat_protocol::Status;
+use kenvat_protocol::message::Expiry;
 use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_shard_state::Failure;
 
@@ -34,11 +35,11 @@ impl Operation<'_> {
         result.map(|()| Progress::from_value(&()))
     }
 
-    /// The decoder has checked that the facet of `target` permits the method.
-    pub(super) fn run_purse_method(
+    /// The decoder has checked that the facet of `target` permits the method. A new spending facet stops at `expiry`.
+    pub fn run_purse_method(
         &mut self,
         call: &Call,
-        target: PurseObject,
+        (target, expiry): (PurseObject, &Expiry),
         settings: &Settings,
         clearance: &Clearance<'_>,
     ) -> Result<Progress, Failure> {
@@ -79,8 +80,13 @@ impl Operation<'_> {
                     Forbidden,
                     "a token for less than its whole account cannot name a `subject`"
                 );
-                let key =
-                    self.create_spending_facet(purse, (limit, period_us), subject.clone(), call.owner, settings)?;
+                let key = self.create_spending_facet(
+                    purse,
+                    (limit, period_us, expiry),
+                    subject.clone(),
+                    call.owner,
+                    settings,
+                )?;
                 Answer::from_reference(PurseObject { key, epoch: 0, facet: Facet::Spending }.to_reference())
             }
             Method::GetSpendingLimit => {

@@ -10,7 +10,7 @@ use kenvat_shard_state::{AccountStatus, Failure, Host};
 
 use super::Store;
 use super::allocation::count_account_rows;
-use super::facet_terms::{FACET_TERMS_BYTES, get_terms_key, read_allowance};
+use super::facet_terms::{FACET_TERMS_BYTES, get_terms_key, read_allowance, resolve_period};
 use super::failures::{create_closed_refusal, create_revoked_refusal, require};
 use super::ids::Access;
 use super::import::FixedPurse;
@@ -271,7 +271,7 @@ impl Store {
     #[inline]
     pub fn resolve_spending_facet(&mut self, facet: PurseKey, host: &mut dyn Host) -> Result<(Access, Purse), Failure> {
         let row = self.find_facet_row(facet, host)?.ok_or_else(create_closed_refusal)?;
-        let (purse, (period_index, _)) = (row.get_facet_purse(), read_allowance((facet, &row), host)?);
+        let (purse, period_index) = (row.get_facet_purse(), resolve_period((facet, &row), host)?);
         Ok((
             Access { purse, spending_facet: Some(facet.id), period_index },
             self.resolve_purse(purse, row.epoch, host)?,

@@ -81,7 +81,7 @@ impl Owner {
     #[inline]
     pub(super) fn check_bytes_against(self, added_bytes: u64, quota: u64, host: &mut dyn Host) -> Result<(), Failure> {
         let exceeded_limit = self.find_exceeded_limit((added_bytes, quota), |scope| match scope.token {
-            0 => Ok(host.get_usage(scope.account)?.ledger_bytes),
+            0 => Ok(host.get_usage(scope.account)?.get_limited_ledger_bytes()),
             _ => Ok(read_record(scope.get_bytes_key(), host)?.unwrap_or(0)),
         })?;
         require!(

@@ -12,6 +12,10 @@ use crate::ShardId;
 /// Bounds the size of an expiry that is shortened on many shards.
 const MAX_GENERATION_LIMIT_COUNT: usize = 8;
 
+/// As the last limit, says that the earliest one is [inherited](Expiry::is_inherited). It never passes, so version 0.4.0 ignores it.
+const INHERITANCE_MARKER: ExpiryLimit =
+    ExpiryLimit { time_us: u64::MAX, origin: ExpiryOrigin { shard: ShardId(0), generation: u32::MAX } };
+
 /// Where and when an expiry was set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExpiryOrigin {
@@ -94,12 +98,27 @@ impl Expiry {
         self.iter_limits().any(|limit| time.has_passed(limit))
     }
 
+    /// Returns whether the earliest limit comes from the reference that has returned this one, and not from an attenuation.
+    pub fn is_inherited(&self) -> bool {
+        matches!(self, Self::Limits(limits) if limits.last() == Some(&INHERITANCE_MARKER))
+    }
+
+    pub(super) fn inherit_limits(&mut self, source: &Self) {
+        let old_time_us = self.get_time_us();
+        source.iter_limits().for_each(|limit| self.add_limit(limit));
+        if self.get_time_us() != old_time_us
+            && let Self::Limits(limits) = self
+        {
+            limits.push(INHERITANCE_MARKER);
+        }
+    }
+
     /// Keeps the earlier limits too, because only the target's shard knows whether one of them has passed.
     pub(super) fn add_limit(&mut self, limit: ExpiryLimit) {
         if self.get_time_us().is_some_and(|time_us| time_us <= limit.time_us) {
             return;
         }
-        let mut limits = Vec::from_iter(self.iter_limits());
+        let mut limits = Vec::from_iter(self.iter_limits().filter(|&limit| limit != INHERITANCE_MARKER));
         let is_same_generation = |other: &ExpiryLimit| other.origin.generation == limit.origin.generation;
         // A limit from a lower shard can be older than a reset that the new limit's shard, which was added later, has not seen.
         limits.retain(|other| !is_same_generation(other) || other.origin.shard < limit.origin.shard);

@@ -358,3 +358,29 @@ fn heir_of_a_ledger_pays_for_its_journals_and_its_metadata() -> Result {
     }
     Ok(())
 }
+
+#[test]
+fn inheritance_does_not_use_up_the_quota_of_the_heir() -> Result {
+    let mut market = Market::default();
+    let (ledger, administration) = (market.open_ledger(UNITS), market.administration());
+    let purse = market.open_purse(ledger, 5);
+    market.call::<Data>(
+        administration,
+        "set_quotas",
+        &("alice", BTreeMap::from([("max_shard_ledger_bytes", 1 << 20)])),
+    )?;
+    let issuer = market.create_account("issuer");
+    let options = LedgerOptions::<Handle> { partition_count: Some(3), ..LedgerOptions::new("coin", UNITS) };
+    let mint = market.create_ledger(issuer, &options)?;
+    market.call::<()>(mint, "enable_journal", &(10_000,))?;
+    delete_account(&mut market, "issuer", "alice")?;
+    for key in ["before the failover", "after the failover"] {
+        market.call::<()>(purse, "transfer", &(ledger.treasury, 1, (), key))?;
+        market.call::<Handle>(purse, "withdraw", &(1,))?;
+        for shard in Vec::from_iter(market.cluster().shard_ids()) {
+            market.cluster().crash_shard(shard);
+        }
+    }
+    assert_error(market.call::<()>(ledger.mint, "enable_journal", &(10_000,)), Status::QuotaExceeded, "unused");
+    market.call(ledger.mint, "enable_journal", &(1000,))
+}

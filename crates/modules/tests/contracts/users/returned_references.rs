@@ -239,3 +239,83 @@ fn known_issue_result_of_a_contract_expires_with_the_reference_that_was_called()
     market.advance_time(Duration::from_micros(DAY_US));
     assert_error(market.call::<u64>(purses[0], "get_balance", &NoArguments), Status::Forbidden, "expired");
 }
+
+#[test]
+fn inherited_expiry_of_a_destination_diverts_no_payout_of_an_open_offer() -> Result {
+    let mut market = Market::default();
+    let (ledger, home, agent) = (market.open_ledger(UNITS), market.home, market.spawn_example(SWAP_AGENT).root);
+    let [source, savings] = [100, 0].map(|amount| market.open_purse(ledger, amount));
+    let references = [("full", savings), ("attenuated", market.attenuate(savings, Some(&["deposit"]), None)?)];
+    let references = Some(references.into_iter().map(|(name, reference)| (name.into(), reference)).collect());
+    let options = WalletOptions { references, ..create_options("a", source, None, None) };
+    let wallet = market.call(home, "create_wallet", &(options,))?;
+    let expiry_us = market.get_time_us() + 60_000_000;
+    let [wallet, expiring_savings] = [wallet, savings].map(|own| market.attenuate(own, None, Some(expiry_us)).unwrap());
+    let references = market.query::<WalletContents>(wallet, "get_contents").references;
+    // Each row has a destination, and whether its payout is diverted.
+    let cases = [
+        (references["full"], false),
+        (references["attenuated"], false),
+        (market.query(expiring_savings, "get_deposit_facet"), false),
+        (expiring_savings, true),
+        (market.attenuate(references["full"], None, Some(expiry_us - 1))?, true),
+    ];
+    let start_offer = |market: &mut Market, key: usize, destination: Handle| {
+        let terms = create_terms(2, 3).with_data(&(key as u64)).with_timeout(Duration::from_secs(3600));
+        market.start_call(source, "make_offer", &(key as u64, agent, destination, terms))
+    };
+    let mut offers = Vec::new();
+    for (destination, is_diverted) in cases {
+        offers.push((start_offer(&mut market, offers.len(), destination), is_diverted));
+    }
+    market.advance_time(Duration::from_secs(61));
+    offers.push((start_offer(&mut market, offers.len(), references["full"]), true));
+    for (key, (offer, is_diverted)) in (0_u64..).zip(offers) {
+        market.make_offer(ledger.treasury, agent, ledger.treasury, create_terms(3, 2).with_data(&key));
+        let receipt: Receipt = market.wait_for_reply(offer)?;
+        assert_eq!((receipt.amount, receipt.purse.is_some()), (3.into(), is_diverted), "offer {key}");
+    }
+    market.assert_balance(savings, 9);
+    Ok(())
+}
+
+#[test]
+fn recovered_spending_facet_of_an_expired_reference_can_only_be_closed() -> Result {
+    let mut market = Market::default();
+    let (ledger, borrower) = (market.open_ledger(UNITS), market.create_account("borrower"));
+    let expiry_us = market.get_time_us() + DAY_US;
+    let loan = market.attenuate(ledger.treasury, None, Some(expiry_us))?;
+    let [loan, public_facet] = [loan, ledger.public_facet].map(|own| market.share_reference(own, borrower).unwrap());
+    market.call::<Handle>(loan, "create_spending_facet", &(100,))?;
+    let [facet] = market.recover_purses(borrower, public_facet)[..] else { panic!("expected one facet") };
+    let destination = market.query(public_facet, "create_purse");
+    market.transfer(facet, destination, 1)?;
+
+    market.advance_time(Duration::from_micros(DAY_US));
+    assert_error(market.transfer(facet, destination, 1), Status::Forbidden, "expired");
+    assert_error(market.call::<()>(destination, "deposit", &(facet, 1)), Status::Forbidden, "expired");
+    assert_error(market.call::<Handle>(facet, "withdraw", &(1,)), Status::Forbidden, "expired");
+    market.call(facet, "close", &NoArguments)
+}
+
+#[test]
+fn no_later_answer_of_a_purse_overtakes_an_expiring_facet() -> Result {
+    for seed in 0..6 {
+        let mut market = create_faulty_market(seed);
+        let ledger = market.open_ledger(UNITS);
+        let purse = market.call(ledger.treasury, "withdraw", &(100, BTreeMap::from([("spread", seed)])))?;
+        let expiry_us = market.get_time_us() + DAY_US;
+        let purse = market.attenuate(purse, None, Some(expiry_us))?;
+        let methods = ["get_deposit_facet", "get_balance"].repeat(1000);
+        let mut calls = Vec::from_iter(methods.iter().map(|method| market.start_call(purse, method, &NoArguments)));
+        market.wait_until("all calls are answered", |harness| {
+            let answers = Vec::from_iter(calls.iter().map(|&call| harness.poll_payload(call)));
+            let successes = answers.iter().filter(|answer| !matches!(answer, Some(Err(_))));
+            assert!(successes.is_sorted_by_key(Option::is_none), "an answer has overtaken an earlier one");
+            let mut answers = answers.iter();
+            calls.retain(|_| answers.next().is_some_and(Option::is_none));
+            calls.is_empty().then_some(())
+        });
+    }
+    Ok(())
+}

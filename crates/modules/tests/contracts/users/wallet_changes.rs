@@ -341,3 +341,63 @@ fn change_that_waits_for_a_shard_delays_neither_a_deletion_nor_the_new_home() ->
     }
     Ok(())
 }
+
+#[test]
+fn deletion_that_arrives_early_fails_the_changes_that_keep_waiting() -> Result {
+    for (change_count, has_failover) in [(1, false), (2, true), (256, false)] {
+        let mut market = Market::default();
+        let (ledger, home) = (market.open_ledger(UNITS), market.home);
+        let options = create_split_options(&mut market, ledger);
+        let cash = options.purses["cash"].purse;
+        let wallet = replace_wallet(&mut market, create_options("a", cash, None, None))?;
+        let facet = get_spending_facet(&mut market, wallet);
+        market.cluster().stop_shard(REMOTE_SHARD);
+        let mut changes = Vec::new();
+        for _ in 0..change_count {
+            changes.push(market.start_call(home, "create_wallet", &(&options, true)));
+            market.advance_time(Duration::from_millis(10));
+        }
+        let deletion = market.start_call(home, "delete_wallet", &("a",));
+        market.advance_time(Duration::from_millis(100));
+        if has_failover {
+            let home_shard = market.get_vat_id(home).shard();
+            market.cluster().crash_shard(home_shard);
+        }
+        market.advance_time(Duration::from_secs(5));
+        assert_error(market.transfer(facet, cash, 1), Status::Retired, "closed");
+        market.wait_for_reply::<()>(deletion)?;
+        for change in changes {
+            assert_error(market.wait_for_reply::<Handle>(change), Status::Conflict, "deleted");
+        }
+        market.cluster().start_shard(REMOTE_SHARD);
+        market.advance_time(Duration::from_secs(10));
+        assert_eq!(market.recover_purses(home, ledger.mint).len(), 3, "no facet is left");
+    }
+    Ok(())
+}
+
+#[test]
+fn keys_from_before_the_finalization_survive_for_each_name_of_a_purse() -> Result {
+    for is_deleted in [false, true] {
+        let mut market =
+            Market::new(HarnessOptions { format_version: FORMAT_VERSION_5 - 1, ..HarnessOptions::default() });
+        let (ledger, home) = (market.open_ledger(UNITS), market.home);
+        let (purse, till) = (open_purse_on(&mut market, ledger, REMOTE_SHARD), market.open_purse(ledger, 0));
+        let mut options = create_options("a", purse, None, None);
+        for name in ["games", "groceries"] {
+            options.purses.insert(name.into(), Allowance { purse, limit: Some(50), period_us: None });
+        }
+        for _ in 0..3 {
+            let wallet = replace_wallet(&mut market, options.clone())?;
+            for (name, facets) in market.query::<WalletContents>(wallet, "get_contents").purses {
+                market.call::<()>(facets.spending, "transfer", &(till, 5, (), name))?;
+            }
+            market.assert_balance(till, 15);
+            market.cluster().set_format_version(FORMAT_VERSION_5);
+            if is_deleted {
+                market.call::<()>(home, "delete_wallet", &("a",))?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -25,6 +25,7 @@ pub use self::hashing::{KeyedCall, PurseIdentity};
 pub use self::results::{KeyedResult, StoredReceipt};
 pub use self::waiters::KeyWaiter;
 use super::Store;
+use super::facet_terms::KeyScope;
 use super::failures::require;
 use super::usage::BYTES_PER_WEIGHT;
 use crate::ids::Owner;
@@ -188,9 +189,29 @@ impl Store {
         text: &str,
         host: &mut dyn Host,
     ) -> Result<KeyId, StateError> {
-        let scope_id = self.find_key_scope(scope, host)?;
-        let [record_id, checksum] = self.keys.open_secret(scope.vat, host)?.hash_value(&(account.0, scope_id, text));
-        Ok(KeyId::new(scope.vat, record_id, checksum))
+        self.locate_reserved_key((scope, account), text, |_| false, host)
+    }
+
+    /// As [`Self::locate_key`]. A key keeps the id of an earlier scope while it has a record there, or `is_reserved`.
+    pub fn locate_reserved_key(
+        &mut self,
+        (scope, account): (PurseKey, AccountId),
+        text: &str,
+        is_reserved: impl Fn(KeyId) -> bool,
+        host: &mut dyn Host,
+    ) -> Result<KeyId, StateError> {
+        let KeyScope { id, earlier_ids } = self.find_key_scope(scope, host)?;
+        let secret = self.keys.open_secret(scope.vat, host)?;
+        let create_id = |scope_id: PurseId| {
+            let [record_id, checksum] = secret.hash_value(&(account.0, scope_id, text));
+            KeyId::new(scope.vat, record_id, checksum)
+        };
+        for earlier_id in earlier_ids.into_iter().map(create_id) {
+            if is_reserved(earlier_id) || host.read_value(earlier_id.get_record_key())?.is_some() {
+                return Ok(earlier_id);
+            }
+        }
+        Ok(create_id(id))
     }
 
     pub fn find_key(&mut self, id: KeyId, host: &mut dyn Host) -> Result<Option<KeyRecord>, StateError> {
