@@ -24,4 +24,7 @@ so it needs no new format version.
 
 A failure that depends on the draw is visible, and undoes the stake. Its caller then knows that its own next draw loses. If that draw is kept, the caller can spend it
 on a lower stake, and if it is replaced, the caller has a free retry. Only the contract can prevent both, by storing the draw in one turn and acting in a later one.
-The users of one account share its kept draw, and a contract's timers share one too.
+The users of one account share its kept draw.
+
+Only the turn of a call keeps its draw. A reply, a timer and a continuation do not tell the kernel whose call they resume, so a draw that they kept would
+[pass to the next caller](bugs/failed-draw-passes-to-other-account.md).

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use kenvat_protocol::abi::Syscall;
-use kenvat_protocol::message::Message;
+use kenvat_protocol::abi::{InputKind, Syscall};
+use kenvat_protocol::message::{Message, ReplyTarget};
 use kenvat_protocol::{AccountId, Status, VatId, tables};
 
 use crate::harness::*;
@@ -60,4 +60,36 @@ fn retained_draw_belongs_to_one_vat_and_is_deleted_with_it() {
     }
     harness.run_until_idle();
     assert!(harness.get_stored_keys().iter().all(|key| key.table != tables::VAT_DATA));
+}
+
+/// For each of `callers`, runs a call whose reply turn draws and fails. Returns the distinct beginnings of the draws.
+fn collect_failed_draws_after_replies(callers: [AccountId; 2]) -> BTreeSet<u64> {
+    let draw = Program::new().call_kernel(Syscall::GetRandom, &[&DRAW_BYTES]);
+    let mut harness = Harness::new();
+    let vat = harness.spawn_contract(&[
+        (InputKind::Reply, draw.call_kernel(Syscall::Abort, &[&DRAW_BYTES])),
+        (InputKind::Cleanup, Program::new().report_word(Load(CONTENT_ADDRESS))),
+    ]);
+    let mut draws = BTreeSet::new();
+    for (call_id, account) in (1..=8).zip(callers.into_iter().cycle()) {
+        let call = Program::new().send_call(Send { call_id, ..Send::to(create_own_handle(Literal(SILENT_OBJECT))) });
+        harness.run_message(Message { account, ..create_call(vat, &call) });
+        let target = ReplyTarget { vat, call_id, account: ALICE };
+        harness.deliver(Message::new_reply(CALLER, BOB, target, Status::Ok, Default::default()));
+        let reports = harness.collect_reports_after(0);
+        assert_eq!(reports.len(), 1);
+        draws.extend(reports);
+    }
+    draws
+}
+
+#[test]
+fn failed_draw_after_a_reply_does_not_pass_to_another_caller() {
+    assert!(collect_failed_draws_after_replies([ALICE, BOB]).len() > 1);
+}
+
+#[test]
+#[should_panic(expected = "the caller got new draws")]
+fn known_issue_failed_draw_after_a_reply_is_kept_for_its_caller() {
+    assert_eq!(collect_failed_draws_after_replies([BOB, BOB]).len(), 1, "the caller got new draws");
 }

@@ -1,7 +1,7 @@
 //! The random bytes of a turn, which a failure does not discard (journal/random-draws.md).
 //!
-//! A turn's bytes are the stream of one secret seed. If the turn fails, its seed is stored for the account that caused it, and
-//! that account's next turn with a draw in the vat gets the same bytes. Every other turn has a new seed.
+//! A turn's bytes are the stream of one secret seed. If the turn of a call fails, its seed is stored for the caller's account,
+//! and that account's next call with a draw in the vat gets the same bytes. Every other turn has a new seed.
 
 use kenvat_protocol::VatId;
 use kenvat_protocol::abi::InputKind;
@@ -17,7 +17,7 @@ use crate::state::keys::{SECTION_RETAINED_DRAW, get_data_key};
 #[derive(Clone)]
 pub struct Draw {
     rng: ChaCha12Rng,
-    /// Where a failure stores the seed. `None` if no caller can repeat the turn.
+    /// Where a failure stores the seed. `None` if the input does not identify a caller.
     key: Option<StateKey>,
     is_stored: bool,
 }
@@ -31,8 +31,7 @@ impl Draw {
         state: &mut dyn StateReader,
         seed_source: &mut ChaCha12Rng,
     ) -> Result<Box<Self>, StateError> {
-        let is_retained =
-            !matches!(input.kind, InputKind::Start | InputKind::Export | InputKind::Import) && !is_system_contract(vat);
+        let is_retained = input.kind == InputKind::Call && !is_system_contract(vat);
         let key = is_retained.then(|| get_data_key(vat, SECTION_RETAINED_DRAW, input.account.0));
         let stored_seed = key.map_or(Ok(None), |key| overlay.read_record(state, key))?;
         let rng = ChaCha12Rng::from_seed(stored_seed.unwrap_or_else(|| seed_source.random()));
