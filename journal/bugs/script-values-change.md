@@ -10,7 +10,7 @@
 | `script_branded_record_is_empty` | A `Record<UserId, T>` arrived empty. | The build knew only the key types `string` and `number`. | It reads every index signature. A parameter whose keys have a pattern is refused. |
 | `script_omitted_value_is_null` | An omitted field became `null`. | Only a union's first member was compared with `undefined`. | All are. A call also omits `undefined` after its last argument, and a tuple keeps its length (case `script_optional_tuple_item_appears`). |
 | `script_group_data_is_dropped` | Two hooks got `undefined`. | All used the type of `handleOffer`. | Each hook has its own. |
-| `script_getter_field_is_missing` | A result lacked a getter. | Only own properties were sent. | A result has its getters, and a parameter's type may have none. |
+| `script_getter_field_is_missing` | A result lacked a getter. | Only own properties were sent. | The build refuses a class with a getter as a type. |
 | `script_text_decoder_differs`, `text_decoder_differs` | A byte order mark stayed, and options were ignored. | `TextDecoder` was QuickJS's conversion of strings. | It follows the standard for UTF-8, and refuses other encodings. |
 
 Found by reading, and fixed with them: a thenable was sent as data, an argument had one level less than a result, `107n` and `0.5` were refused as literal types,
@@ -19,5 +19,10 @@ the whole table of lines.
 
 **Tests.** `random-values.test.ts` and `edge-cases.test.ts` in `sdk/typescript/test` failed before.
 
-**Not changed.** A message has one kind of integer, list, map and null, because Rust contracts and the clients share its format. Arguments and states omit getters,
-since their receivers refuse unknown fields.
+**Not changed.** A message has one kind of integer, list, map and null, because Rust contracts and the clients share its format.
+
+**A wrong first fix.** Results first got all getters of their class. An independent test then took a purse through a `private` getter, behind an interface that did not declare it
+(`script_getter_leaks_private_purse`; the test is "a result reveals no getter of its class"). The encoder does not know a result's declared type, so it now sends none.
+
+**Open.** A field that an interface declares, and that a class implements as a getter, is therefore still missing:
+`known_issue_result_has_a_declared_field_that_its_class_implements_as_a_getter`. The fix is to encode results by their declared types.

@@ -37,19 +37,6 @@ export function listItems(value: unknown): unknown[] {
   return parts;
 }
 
-/** Appends the name and the value of each getter and other field that `object` inherits to `parts`, which has its own. */
-export function listInheritedFields(object: Record<string, unknown>, parts: unknown[]): unknown[] {
-  const names = new Set(Object.getOwnPropertyNames(object));
-  for (let source: unknown = object; (source = Object.getPrototypeOf(source)) && source !== Object.prototype;) {
-    for (const name of Object.getOwnPropertyNames(source)) {
-      const value = names.has(name) ? undefined : object[name];
-      if (value !== undefined && typeof value !== "function") parts.push(name, value);
-      names.add(name);
-    }
-  }
-  return parts;
-}
-
 /** CBOR stores a negative integer as its complement. */
 export function decodeBignum(bytes: Uint8Array, isNegative: boolean): bigint {
   const magnitude = BigInt(`0x0${bytes.toHex()}`);

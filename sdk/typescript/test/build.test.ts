@@ -14,6 +14,10 @@ test("a mistake is reported with its file and line", () => {
     ["export default class A {\n f<T>(value: T) {} }", /contract.ts:2: error: the type T cannot be checked/],
     ["export default class A {\n f(sums: Record<`user-${string}`, bigint>) {} }", /contract.ts:2: .*Record<string, T>/],
     ["class B { get total() { return 1; } }\nexport default class A { f(bill: B) {} }", /:2: .*has the getter total/],
+    [
+      "class B { get total() { return 1; } }\nexport default class A { f = () => new B(); }",
+      /:2: .*has the getter total/,
+    ],
     ["// @ts-nocheck\nimport 'node:fs';\nexport default class A {}", /Could not resolve "node:fs"/],
   ];
   for (const [source, message] of cases) assert.throws(() => buildProject({ "src/contract.ts": source }), message);

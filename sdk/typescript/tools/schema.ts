@@ -251,10 +251,10 @@ export class SchemaWriter {
       ({ flags, valueDeclaration }) =>
         flags & ts.SymbolFlags.Accessor && valueDeclaration && ts.isClassLike(valueDeclaration.parent),
     );
-    if (accessor && this.isParameterCheck) {
+    if (accessor) {
       this.throwError(
-        `the type ${checker.typeToString(type)} has the getter ${accessor.name}, so it cannot be a parameter. ` +
-          "Values arrive as plain data; declare an interface",
+        `the type ${checker.typeToString(type)} has the getter ${accessor.name}, so it cannot be sent. ` +
+          "Send plain data, with an ordinary field in its place",
       );
     }
     const [index, ...otherIndexes] = checker.getIndexInfosOfType(type);

@@ -215,11 +215,7 @@ impl Encoder {
             };
         }
         if value.is_plain_object() {
-            let mut parts = Value::from_items(value.list_fields()?.into_flattened());
-            // The receiver of arguments or of a state would refuse a getter that its type lacks.
-            if self.purpose == Purpose::Result && value.is_class_instance() {
-                parts = call_hook(Hook::ListInheritedFields, &[value.clone(), parts])?;
-            }
+            let parts = Value::from_items(value.list_fields()?.into_flattened());
             return self.write_collection(&parts, Collection::Object, depth);
         }
         if let Some(bytes) = value.get_bytes()? {

@@ -34,7 +34,6 @@ pub enum Hook {
     CreateMap,
     AddItem,
     ListItems,
-    ListInheritedFields,
     DecodeBignum,
     EncodeBignum,
 }

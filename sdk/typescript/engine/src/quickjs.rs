@@ -121,8 +121,6 @@ unsafe extern "C" {
     pub fn JS_NewObject(context: Context) -> RawValue;
     pub fn JS_NewObjectClass(context: Context, class_id: u32) -> RawValue;
     pub fn JS_GetClassID(value: RawValue) -> u32;
-    pub fn JS_GetClassProto(context: Context, class_id: u32) -> RawValue;
-    pub fn JS_GetPrototype(context: Context, object: RawValue) -> RawValue;
     pub fn JS_IsFunction(context: Context, value: RawValue) -> bool;
     pub fn JS_GetOwnProperty(context: Context, descriptor: *mut c_void, object: RawValue, name: Atom) -> i32;
     pub fn JS_SetOpaque(value: RawValue, opaque: *mut c_void) -> i32;

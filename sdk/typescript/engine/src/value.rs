@@ -193,12 +193,6 @@ impl Value {
         unsafe { JS_GetClassID(self.0) == CLASS_OBJECT }
     }
 
-    /// Returns whether a plain object has another prototype than that of an object literal.
-    pub fn is_class_instance(&self) -> bool {
-        let prototype = Self(call_quickjs!(JS_GetPrototype, self.0));
-        prototype.0 != Self(call_quickjs!(JS_GetClassProto, CLASS_OBJECT)).0
-    }
-
     /// Returns whether a plain object has a method `name`.
     pub fn has_method(&self, name: Atom) -> JsResult<bool> {
         let property = Self::from_result(call_quickjs!(JS_GetProperty, self.0, name))?;

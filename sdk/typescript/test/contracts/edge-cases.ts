@@ -11,6 +11,8 @@ interface Shop extends Reference {
 type Chain = { next: Chain | null; end: 1 } | { next: Chain | null; end: 2 };
 
 class Bill {
+  readonly #margin = 3n;
+
   constructor(
     readonly price: bigint,
     readonly fee: bigint,
@@ -18,6 +20,10 @@ class Bill {
 
   get total(): bigint {
     return this.price + this.fee;
+  }
+
+  get margin(): bigint {
+    return this.#margin;
   }
 }
 
@@ -59,7 +65,8 @@ export default class EdgeCases {
   listEvents = () => this.events;
   echo = (value: unknown) => value;
   askPrice = (shop: Shop, answer: unknown) => shop.echo(answer);
-  getBill = () => new Bill(100n, 7n);
+  getBill = (): { price: bigint; fee: bigint } => new Bill(100n, 7n);
+  getBillWithTotal = (): { price: bigint; fee: bigint; total: bigint } => new Bill(100n, 7n);
   getLater = () => new Later(5n) as unknown as PromiseLike<bigint>;
   countEntries = (record: Record<string, bigint>, map: Map<unknown, bigint>) => Object.keys(record).length + map.size;
   getFee = (fee: Unsigned | null = 5n) => fee;
