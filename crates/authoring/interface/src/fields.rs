@@ -2,7 +2,7 @@
 
 use alloc::string::String;
 
-use crate::{Decode, Decoder, Error, Result, cbor, format_error};
+use crate::{Decode, Decoder, Error, Result, Status, cbor, format_error};
 
 /// The names of a struct's fields, an enum's variants or a method's parameters.
 pub struct Schema {
@@ -26,8 +26,10 @@ impl Schema {
     #[inline(never)]
     fn create_field_error(&self, index: usize, cause: Option<Error>) -> Error {
         let name = self.names.get(index).copied().unwrap_or_default();
+        let exceeds_limit = cause.as_ref().is_some_and(|cause| cause.status() == Status::LimitExceeded);
+        let status = if exceeds_limit { Status::LimitExceeded } else { Status::InvalidArgument };
         let cause = cause.as_ref().map_or("a value is required", Error::message);
-        format_error!(InvalidArgument, "`{name}` of {}: {cause}", self.declaration)
+        Error::from_format(status, format_args!("`{name}` of {}: {cause}", self.declaration))
     }
 
     /// Reads the value of field `index`.

@@ -2,9 +2,9 @@ pub mod stranded_holds;
 
 use std::time::Duration;
 
-use kenvat_interface::limits::MAX_TIMEOUT_US;
+use kenvat_interface::limits::{MAX_ITEM_COUNT, MAX_TIMEOUT_US};
 use kenvat_interface::{
-    AccountUsage, CloseReason, Handle, HoldInfo, NoArguments, OfferInfo, OfferState, Result, Status, Terms,
+    AccountUsage, Amount, CloseReason, Handle, HoldInfo, NoArguments, OfferInfo, OfferState, Result, Status, Terms,
 };
 
 use crate::market::{Market, OFFER_TIMEOUT, TEST_AGENT, UNITS, assert_error, create_refund_receipt, create_terms};
@@ -23,11 +23,17 @@ fn invalid_offers_are_refused_before_the_hold() {
         (TEST_AGENT, purse, Terms::new(1, 1), "timeout_us"),
         (TEST_AGENT, purse, Terms::new(1, 1).with_timeout(long_timeout), "timeout_us"),
         (TEST_AGENT, purse, Terms::new(1, 1).with_deadline_us(u64::MAX), "deadline_us"),
-        (TEST_AGENT, purse, create_terms(1, 1).with_data(&"x".repeat(1024)), "exceeds the limit of 1024 bytes"),
         (TEST_AGENT, purse, create_terms(1, 1).with_data(&[purse]), "contains no reference"),
     ] {
         let offer = market.make_offer(purse, agent, destination, terms);
         assert_error(market.wait_for_receipt(offer), Status::InvalidArgument, expected_text);
+    }
+    for (terms, expected_text) in [
+        (create_terms(1, 1).with_data(&"x".repeat(1024)), "exceeds the limit of 1024 bytes"),
+        (create_terms(1, Amount::from_items(0..=MAX_ITEM_COUNT as u64)), "items exceed the limit of 4096"),
+    ] {
+        let offer = market.make_offer(purse, TEST_AGENT, purse, terms);
+        assert_error(market.wait_for_receipt(offer), Status::LimitExceeded, expected_text);
     }
     let offer = market.open_offer(purse, purse, create_terms(1, 1)).made;
     let result = market.call::<()>(purse, "make_offer", &(offer.key, TEST_AGENT, purse, create_terms(1, 1)));

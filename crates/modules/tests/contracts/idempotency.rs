@@ -119,7 +119,7 @@ fn failure_is_the_outcome_but_bad_arguments_and_full_quotas_leave_the_key_unused
         let long_text = "k".repeat(256);
         for (key, expected_status, expected_text) in [
             (IdempotencyKey::new(""), Status::InvalidArgument, "empty"),
-            (IdempotencyKey::new(&long_text), Status::InvalidArgument, "limit of 255"),
+            (IdempotencyKey::new(&long_text), Status::LimitExceeded, "limit of 255"),
             (IdempotencyKey::new("e").with_retention(Duration::from_secs(59)), Status::InvalidArgument, "1 minute"),
             (IdempotencyKey::new("e").with_retention(32 * DAY), Status::InvalidArgument, "31 days"),
         ] {
