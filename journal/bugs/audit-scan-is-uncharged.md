@@ -13,3 +13,4 @@ for the operator, or charges each round to its callers.
 **Fix.** The [cost limiter](../cost-limiter.md) charges each step to the system account, so beside other accounts the scans get one share of the pool. The callers still pay only for their calls.
 
 **Test.** `no_method_allocates_or_writes_more_than_its_charge_covers`.
+That callers do not pay for the scan is the expected failure `known_issue_caller_pays_for_most_of_its_audit`.

@@ -40,6 +40,38 @@ test("batches carry confirm_replies, and are repeated without it after a refusal
   assert.equal(batchCount, 3);
 });
 
+test("known_issue_no_call_overtakes_a_confirmation_after_a_refusal_by_a_proxy", TEST_OPTIONS, async (context) => {
+  const cluster = await startCluster(context);
+  const send = createNodeTransport(cluster.options.caCertificate);
+  // The client's backoff never ends, however slow the host is.
+  const timeMs = performance.now();
+  context.mock.method(performance, "now", () => timeMs);
+  const unconfirmedIndexes = new Set<number>();
+  let [hasRefused, overtakingCount] = [false, 0];
+  const session = await openRetainingSession(cluster, (url, request) => {
+    const indexes = new URL(url).searchParams.get("confirm_replies");
+    if (indexes && request.body && !hasRefused) {
+      hasRefused = true;
+      return Promise.resolve({ status: 413, text: "" });
+    }
+    for (const index of indexes?.split(",") ?? []) unconfirmedIndexes.delete(Number(index));
+    if (request.body?.includes("get_account") && unconfirmedIndexes.size > 0) {
+      assert.ok(hasRefused, "a call has overtaken a confirmation before the refusal");
+      overtakingCount++;
+    }
+    return send(url, request);
+  });
+  for (let count = 0; count < 50; count++) {
+    await session.root.call("get_account");
+    // All events are replies, so their indexes equal the sequences.
+    unconfirmedIndexes.add(session.nextSequence - 1);
+    session.confirmReply(session.nextSequence - 1);
+  }
+  context.mock.restoreAll();
+  await session.close();
+  assert.throws(() => assert.equal(overtakingCount, 0, "calls overtake confirmations"), /calls overtake/);
+});
+
 test("replies that were confirmed through another node do not block a node", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const send = createNodeTransport(cluster.options.caCertificate);

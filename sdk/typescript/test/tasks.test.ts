@@ -45,6 +45,12 @@ test("known_issue_lock_that_is_handed_to_a_failing_method_is_released", async ()
   await assert.rejects(batcher.runLocked("none"), /no reply within/);
 });
 
+test("known_issue_promise_of_a_call_gets_its_reply_after_a_timeout", async () => {
+  const { batcher } = await deployBatcher();
+  await assert.rejects(batcher.awaitAfterTimeout(batcher), /no result within 1 ms/);
+  assert.equal(await batcher.getCount(), 1n);
+});
+
 test("the await of a woken method throws after its turn has failed, and a second failure drops the method", async () => {
   const { batcher } = await deployBatcher();
   const calls = [batcher.failAfterRelease(false), batcher.failAfterRelease(true), batcher.countAfterRelease()];

@@ -301,6 +301,26 @@ fn no_shard_resumes_before_all_have_equal_totals() -> Result {
     Ok(())
 }
 
+/// See `journal/ledger-conversion.md`.
+#[test]
+#[should_panic(expected = "one ledger's difference stops the other ledgers")]
+fn known_issue_lasting_difference_in_one_ledger_stops_no_other_ledger() {
+    let mut market = open_market(3, 0);
+    let [damaged_ledger, other_ledger] = [(); 2].map(|()| market.open_ledger(UNITS));
+    let [purse, other_purse] = [damaged_ledger, other_ledger].map(|ledger| market.open_purse(ledger, 100));
+    market.open_offer(purse, purse, create_terms(30, 1));
+    market.run_until_idle();
+
+    inject_defect(Some(Defect::DroppedImportedHold));
+    market.cluster().restart_with_native_ledger();
+    let call = market.start_call(other_purse, "get_balance", &NoArguments);
+    market.advance_time(Duration::from_secs(600));
+    inject_defect(None);
+    let alarms = list_alarms(&mut market);
+    assert!(alarms.iter().any(|alarm| alarm.contains("hold_total: 30")), "{alarms:?}");
+    assert_eq!(market.poll_reply(call), Some(Ok(100_u64)), "one ledger's difference stops the other ledgers");
+}
+
 #[test]
 fn offer_reaches_a_revoked_destination_only_if_it_was_open_at_the_revocation() -> Result {
     let mut market = open_market(3, 0);

@@ -359,6 +359,21 @@ fn known_issue_task_with_a_panicking_destructor_releases_its_lock() {
     assert_eq!(market.poll_reply(call), Some(Ok(50_u64)), "the lock stays held");
 }
 
+/// See `journal/task-turns.md`.
+#[test]
+#[should_panic(expected = "the task fails each call that wakes it")]
+fn known_issue_spawned_task_that_always_panics_blocks_no_call_permanently() {
+    let Setup { mut market, probe, .. } = create_probe();
+    market.call::<()>(probe, "set_locked", &(true,)).unwrap();
+    market.start_call(probe, "spawn_division", &(0, false));
+    let is_released = (0..100).any(|_| {
+        market.advance_time(Duration::from_secs(1));
+        let result = market.call::<()>(probe, "set_locked", &(false,));
+        result.map_err(|error| assert_error::<()>(Err(error), Status::TurnFailed, "divide by zero")).is_ok()
+    });
+    assert!(is_released, "the task fails each call that wakes it");
+}
+
 #[test]
 fn methods_that_wake_each_other_endlessly_fail() {
     let Setup { mut market, probe, .. } = create_probe();

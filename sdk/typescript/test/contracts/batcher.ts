@@ -41,6 +41,13 @@ export default class Batcher {
     return ++this.count;
   }
 
+  /** Awaits one call with a timeout, and then again after it has released `peer`. */
+  async awaitAfterTimeout(peer: Remote<Batcher>): Promise<bigint> {
+    const count = peer.countAfterRelease();
+    await withTimeout(count, 1).catch(() => peer.release());
+    return count;
+  }
+
   release(): void {
     this.batch.resolve();
   }

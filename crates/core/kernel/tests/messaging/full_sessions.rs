@@ -352,3 +352,73 @@ fn released_commands_pass_the_event_quota_at_a_limited_rate() {
     harness.cluster().set_storage_allowance(allowance);
     assert_eq!(submit_commands(&mut harness, u64::MAX), 0);
 }
+
+/// Submits 1,000 calls of `get_account` after `admitted_sequence`, and returns the last admitted sequence a second later.
+fn submit_account_calls(
+    harness: &mut Harness,
+    home: Handle,
+    credential: SessionCredential,
+    admitted_sequence: u64,
+    confirmed_event: u64,
+) -> u64 {
+    let epoch = Some(0);
+    for sequence in admitted_sequence + 1..=admitted_sequence + 1000 {
+        let (method, payload, handles) =
+            ("get_account".into(), encode_payload(&NoArguments).0.into(), Default::default());
+        let command = Command::Call { target_slot: ROOT_SLOT, method, payload, handles, is_urgent: false };
+        let request = SessionRequest::Submit { credential, epoch, sequence, confirmed_event, command };
+        harness.cluster().send_request(credential.session.shard(), request);
+    }
+    harness.advance_time(Duration::from_millis(800));
+    let (probe_id, received_event) = (1, u64::MAX);
+    let request =
+        SessionRequest::Resume { credential, epoch, probe_id, confirmed_event, received_event, is_renewal: false };
+    let admitted_sequence =
+        exchange_request(harness, home, request).into_iter().rev().find_map(|response| match response {
+            SessionResponse::Resumed { session, admitted_sequence, .. } if session == credential.session => {
+                Some(admitted_sequence)
+            }
+            _ => None,
+        });
+    admitted_sequence.expect("the session exists")
+}
+
+/// See `journal/stops.md`.
+#[test]
+#[should_panic(expected = "the handler's call waits behind its refusals")]
+fn known_issue_handler_that_repeats_refused_calls_gets_an_answer_to_each() {
+    let (mut harness, home, credential) = fill_reserve_with_replies();
+    let mut admitted_sequence = 109;
+    while admitted_sequence < 100_000 {
+        let next_sequence = submit_account_calls(&mut harness, home, credential, admitted_sequence, 1);
+        if next_sequence == admitted_sequence {
+            let event_bytes = get_usage(&mut harness, home)["session_event_bytes"];
+            assert!(event_bytes > 79 << 20, "the session has saved only {event_bytes} bytes");
+            panic!("the handler's call waits behind its refusals, after sequence {admitted_sequence}");
+        }
+        admitted_sequence = next_sequence;
+    }
+}
+
+/// See `journal/bugs/rust-dropped-calls-stall.md`.
+#[test]
+#[should_panic(expected = "the replies exceed max_session_event_bytes")]
+fn known_issue_dropped_session_stays_within_the_event_quota() {
+    const QUOTA_BYTES: u64 = 256 << 10;
+    let mut harness = Harness::default();
+    let home = harness.create_account("alice");
+    set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES);
+    let credential = open_session(&mut harness, home, home, 0);
+    let mut admitted_sequence = 0;
+    let mut measure_event_bytes = |last_sequence| {
+        exchange_request(&mut harness, home, SessionRequest::Release { credential, epoch: Some(0), last_sequence });
+        for _ in 0..10 {
+            admitted_sequence = submit_account_calls(&mut harness, home, credential, admitted_sequence, 0);
+        }
+        get_usage(&mut harness, home)["session_event_bytes"]
+    };
+    let event_bytes = measure_event_bytes(0);
+    assert!(event_bytes < 2 * QUOTA_BYTES, "the session has saved {event_bytes} bytes before its release");
+    let event_bytes = measure_event_bytes(u64::MAX);
+    assert!(event_bytes < 2 * QUOTA_BYTES, "the replies exceed max_session_event_bytes: {event_bytes} bytes");
+}

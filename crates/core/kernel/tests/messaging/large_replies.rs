@@ -159,6 +159,51 @@ fn caller_that_consumes_nothing_delays_no_other_result_from_the_same_source() {
     assert!(harness.poll_reply::<ByteString>(call).is_some(), "another account's result waits");
 }
 
+/// As above, once the results exceed their producer's `max_shard_result_bytes` too. See `journal/stops.md`.
+#[test]
+#[should_panic(expected = "another account's result waits")]
+fn known_issue_caller_without_space_delays_no_other_result_of_a_producer_at_its_quota() {
+    let mut harness = create_harness_with_producer_space(10 << 20);
+    let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
+    set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
+    let callee = spawn_hostile(&mut harness, bob, 1).root;
+    let target = harness.share_reference(callee, alice).unwrap();
+    let token = harness.export_token(alice, target).unwrap();
+    // The callee answers the newest call first.
+    let call = harness.start_call(callee, "withhold_reply", &NoArguments);
+    harness.run_until_idle();
+    call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 300, 299);
+    let source = harness.export_token(bob, callee).and_then(|token| harness.open_session(token)).unwrap();
+    for _ in 0..300 {
+        harness.start_call(source, "answer_calls", &(1, REPLY_BYTES));
+        harness.advance_time(Duration::from_millis(100));
+    }
+    let last_call = harness.start_call(source, "answer_calls", &(1, 1));
+    harness.advance_time(Duration::from_secs(60));
+    assert_eq!(harness.poll_reply::<usize>(last_call).unwrap_or(Ok(0)), Ok(0));
+    assert!(harness.poll_reply::<ByteString>(call).is_some(), "another account's result waits");
+}
+
+/// See `journal/stops.md`.
+#[test]
+#[should_panic(expected = "the results exceed max_session_event_bytes")]
+fn known_issue_colluding_callee_never_exceeds_the_quota_of_its_caller() {
+    let mut harness = create_harness_without_producer_space();
+    let [alice, bob] = ["alice", "bob"].map(|name| harness.create_account(name));
+    set_quota(&mut harness, "max_session_event_bytes", QUOTA_BYTES as u64);
+    let callee = spawn_hostile(&mut harness, bob, 1).root;
+    let target = harness.share_reference(callee, alice).unwrap();
+    let token = harness.export_token(alice, target).unwrap();
+    call_without_confirming(&mut harness, token, SessionKey([0; 16]), ("withhold_reply", &NoArguments), 50, 49);
+    (0..50).for_each(|_| _ = harness.start_call(callee, "answer_calls", &(1, REPLY_BYTES)));
+    harness.advance_time(Duration::from_secs(5 * 3600));
+    let event_bytes = get_usage(&mut harness, alice)["session_event_bytes"] as usize;
+    assert!(
+        event_bytes < QUOTA_BYTES + WINDOW_BYTES + 2 * REPLY_BYTES,
+        "the results exceed max_session_event_bytes: {event_bytes} bytes"
+    );
+}
+
 /// The results are 15 times the caller's quota, and 20 times its space at the callee's shard.
 #[test]
 fn caller_far_beyond_its_quota_gets_every_result() {

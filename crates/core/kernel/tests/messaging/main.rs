@@ -5,6 +5,7 @@ mod batch_sizes;
 mod built_in_objects;
 mod control_rotation;
 mod delivery;
+mod disk_usage;
 mod early_replies;
 mod event_records;
 mod full_sessions;

@@ -305,3 +305,30 @@ fn busy_account_alone_is_not_refused_with_usual_commits() {
 fn lasting_slow_commits_get_no_call_refused() {
     assert_no_honest_call_is_refused(100, 0, 15 * Timing::FLEET.commit_latency);
 }
+
+/// Each session needs one contract, and the contracts are spread evenly. See `journal/where-the-time-goes.md`.
+#[test]
+#[should_panic(expected = "the home shard does most of the work")]
+fn known_issue_sessions_of_one_account_get_their_references_from_many_shards() {
+    const SHARD_COUNT: u32 = 10;
+    let mut harness = Harness::new(HarnessOptions { shard_count: SHARD_COUNT, ..HarnessOptions::default() });
+    let home = harness.create_account("alice");
+    let names = Vec::from_iter((1..=SHARD_COUNT).map(|shard| {
+        let (name, checker) = (format!("checker-{shard}"), spawn_checker(&mut harness, home, shard).root);
+        harness.call::<()>(home, "set_reference", &(&name, checker)).unwrap();
+        name
+    }));
+    let (token, home_shard) = (harness.export_token(home, home).unwrap(), harness.get_vat_id(home).shard().0);
+    let measure_work_ns = |harness: &mut Harness| {
+        let name = "built_in_work_ns_total";
+        [get_metric(harness, home_shard, name), harness.cluster().sum_metric(name)]
+    };
+    let initial_work_ns = measure_work_ns(&mut harness);
+    for name in names.iter().cycle().take(200) {
+        let root = harness.open_session(token).unwrap();
+        harness.call::<Handle>(root, "get_reference", &(name,)).unwrap();
+    }
+    let work_ns = measure_work_ns(&mut harness);
+    let [home_ns, total_ns] = [0, 1].map(|index| work_ns[index] - initial_work_ns[index]);
+    assert!(2 * home_ns <= total_ns, "the home shard does most of the work: {home_ns} of {total_ns} ns");
+}

@@ -210,6 +210,18 @@ fn import_refuses_a_used_row_and_an_id_that_looks_local() {
     }
 }
 
+/// The id of a Wasm ledger's purse has 25 bits for its index. See `journal/ledger-conversion.md`.
+#[test]
+#[should_panic(expected = "has no fixed id")]
+fn known_issue_purse_with_an_index_of_25_bits_is_imported() {
+    let Fixture { store, host, .. } = &mut Fixture::with_ledger(UNITS, Quotas::default());
+    for index in [(1 << 24) - 1, (1 << 24) + 1] {
+        let key = PurseKey::new(LEDGER, index);
+        let result = store.import_purse(FixedPurse { key, account: ACCOUNT, epoch: 0, unit_balance: Some(1) }, host);
+        assert_eq!(result.map_err(|error| error.0), Ok(()));
+    }
+}
+
 #[test]
 fn each_token_leaves_purses_to_the_next_and_all_leave_a_quarter_to_the_account() {
     let mut fixture = Fixture::new(StoreOptions::default(), Quotas { max_purses: 1000, ..Quotas::default() });

@@ -1,5 +1,6 @@
 //! The order of a ledger's calls, its failures, and its limits for tokens.
 
+mod audit_costs;
 mod call_order;
 mod destination_checks;
 mod keys;
