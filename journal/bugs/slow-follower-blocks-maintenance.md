@@ -1,11 +1,19 @@
 # A slow disk keeps leaderships on a node in maintenance
 
-**Open.** Found by an independent test of replication (case `slow_follower_blocks_maintenance`).
+**Found by** an independent test of replication (case `slow_follower_blocks_maintenance`).
 
-**How it shows.** `kenvat cluster maintenance` and `cordon` do not return while another node's syncs take 300 ms, or those of all nodes do.
+**How it showed.** `kenvat cluster maintenance` and `cordon` did not return while another node's syncs took 300 ms.
 
-**Cause.** The controller puts the least loaded follower first, and does not know that its disk is slow. `Leader::select_successor` considers only
-that replica, and refuses it unless it is `Healthy`. It does not try the next one, and does not know that its own node is excluded.
+**Cause.** The controller puts the least loaded follower first, and does not know that its disk is slow. `Leader::select_successor` considered only
+that replica, and refused it unless it was `Healthy`.
 
-**Tests.** `known_issue_excluded_leader_hands_over_although_the_preferred_replica_has_a_slow_disk` and
-`known_issue_excluded_leader_hands_over_although_all_disks_are_slow`, with the control `excluded_leader_hands_over_to_a_healthy_preferred_replica`.
+**Fix.** The leader passes over replicas that are not `Healthy`, as it does over silent ones. Each such hand-over goes to an earlier position of the
+placement, so they cannot form a cycle.
+
+**Tests.** `excluded_leader_hands_over_although_the_preferred_replica_has_a_slow_disk` failed before.
+`leadership_passes_a_slow_preferred_replica_once_and_reaches_it_after_its_recovery` counts the hand-overs.
+
+**Cost.** One more hand-over when the slow replica recovers.
+
+**Open.** If the disks of both followers are slow, the leader stays, because it does not know that its own node is excluded.
+`known_issue_excluded_leader_hands_over_although_all_disks_are_slow` shows that.

@@ -223,10 +223,12 @@ impl Leader {
             return ranks.min().filter(|rank| rank.0 < worker.eligibility).map(|(.., id)| id);
         }
         // An election is won by the longer log, but only the placement's order spreads a failed worker's shards evenly.
-        let is_up = |&&id: &&WorkerId| id == worker.id || worker.peers.get_silent_duration(id) < SUCCESSION_DELAY;
-        let first = *membership.target.iter().find(is_up)?;
-        let preferred = candidates.find(|follower| follower.id == first)?;
-        (worker.peers.get_eligibility(preferred.id) == LeaderEligibility::Healthy).then_some(preferred.id)
+        let is_eligible = |id| {
+            worker.peers.get_silent_duration(id) < SUCCESSION_DELAY
+                && worker.peers.get_eligibility(id) == LeaderEligibility::Healthy
+        };
+        let first = *membership.target.iter().find(|&&id| id == worker.id || is_eligible(id))?;
+        candidates.any(|follower| follower.id == first).then_some(first)
     }
 }
 

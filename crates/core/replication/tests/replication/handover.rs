@@ -76,9 +76,21 @@ fn excluded_leader_hands_over_to_a_healthy_preferred_replica() {
 }
 
 #[test]
-#[should_panic(expected = "the last replica of the placement still leads")]
-fn known_issue_excluded_leader_hands_over_although_the_preferred_replica_has_a_slow_disk() {
+fn excluded_leader_hands_over_although_the_preferred_replica_has_a_slow_disk() {
     assert_excluded_leader_hands_over(&[1]);
+}
+
+#[test]
+fn leadership_passes_a_slow_preferred_replica_once_and_reaches_it_after_its_recovery() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines[1].sync_duration = milliseconds(350);
+    cluster.run_for(seconds(2));
+    cluster.move_shard(SHARD, &[1, 2, 0]);
+    assert!(cluster.measure_stall(seconds(30)) < milliseconds(30));
+    assert_eq!((cluster.find_leader(SHARD), cluster.history().election_count()), (Some(2), 2));
+    cluster.machines[1].sync_duration = milliseconds(1);
+    cluster.assert_recovery();
+    assert_eq!(cluster.history().election_count(), 3);
 }
 
 #[test]
