@@ -332,3 +332,33 @@ fn known_issue_sessions_of_one_account_get_their_references_from_many_shards() {
     let [home_ns, total_ns] = [0, 1].map(|index| work_ns[index] - initial_work_ns[index]);
     assert!(2 * home_ns <= total_ns, "the home shard does most of the work: {home_ns} of {total_ns} ns");
 }
+
+/// Most calls stay on their shard, so only the request queues grow. See `journal/bugs/burst-outlasts-its-end.md`.
+#[test]
+#[should_panic(expected = "no client was throttled")]
+fn known_issue_clients_are_throttled_before_their_requests_have_waited_too_long() {
+    const SHARD_COUNT: u32 = 4;
+    let mut options = HarnessOptions { shard_count: SHARD_COUNT, ..HarnessOptions::default() };
+    options.kernel.vats.slice_fuel = 1;
+    let mut harness = Harness::new(options);
+    let (mut local_checkers, mut remote_checkers) = (Vec::new(), Vec::new());
+    for index in 0..64 {
+        let home = harness.create_account(&format!("account-{index}"));
+        let shard = harness.get_vat_id(home).shard().0;
+        // A shard learns the pressure of the others only from the channels that it uses.
+        let remote_shard = (shard + index / SHARD_COUNT % (SHARD_COUNT - 1)) % SHARD_COUNT + 1;
+        local_checkers.push(spawn_checker(&mut harness, home, shard).root);
+        remote_checkers.push(spawn_checker(&mut harness, home, remote_shard).root);
+    }
+    let checkers = [remote_checkers, local_checkers.repeat(60)].concat();
+    for step in 0..120 {
+        if checkers.iter().any(|&checker| harness.is_throttled(checker)) {
+            return;
+        }
+        checkers.iter().for_each(|&checker| _ = harness.start_call(checker, "get_counts", &NoArguments));
+        harness.advance_time(Duration::from_millis(10));
+        let refused_count = harness.cluster().sum_metric("overloaded_calls_total");
+        assert!(refused_count == 0, "no client was throttled, but step {step} has refused {refused_count} calls");
+    }
+    panic!("the burst does not exceed the cluster's capacity");
+}
