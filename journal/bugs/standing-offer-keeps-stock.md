@@ -6,7 +6,7 @@
 
 **Cause.** Both SDKs took the id from `inspect_offer`, which a spending facet lacks, and did nothing after an error.
 
-**Fix.** The helper's own agent keeps the id, and `inspect_offer` is only the fallback for an offer that still waits in the inbox. After any error, a received offer is rejected, and the
+**Fix.** The helper's own agent keeps the id, also in [a busy vat](standing-offer-in-busy-vat.md). After any error, a received offer is rejected, and the
 agent is retired, which refunds a late one.
 
 **A second bug** (case `standing_offer_swallows_refusal`). The escrow told only the agent object of the first open offer of a refused settlement. If that was the

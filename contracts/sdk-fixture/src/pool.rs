@@ -1,12 +1,15 @@
 //! An agent that sells at the price which each offer names, and that takes all that a complete group gives.
 
+use alloc::string::String;
 use alloc::vec::Vec;
+use core::time::Duration;
 
 use kenvat::rights::{
-    Agent, Amount, CloseReason, Fee, Fill, Offer, OfferGroups, OfferId, PurseRef, StandingOffer, Terms,
+    Agent, Amount, CloseReason, Fee, Fill, IdempotencyKey, Offer, OfferGroups, OfferId, PurseRef, StandingOffer,
+    SubmittedOffer, Terms,
 };
 use kenvat::rights::{fill_offer_with_payout, settle_fills};
-use kenvat::{Decode, Encode, Result};
+use kenvat::{Decode, Encode, Reference, Result};
 
 #[derive(Encode, Decode)]
 pub struct Pool {
@@ -17,7 +20,17 @@ pub struct Pool {
 }
 
 #[kenvat::object(Agent)]
-impl Pool {}
+impl Pool {
+    /// Acts as a purse whose answer overtakes its offer, as in a busy inbox.
+    pub fn submit_offer(&self, key: String, agent: Reference, destination: PurseRef, terms: Terms) -> SubmittedOffer {
+        let stock = self.stock.clone();
+        kenvat::spawn(async move {
+            kenvat::sleep(Duration::from_millis(100)).await.unwrap();
+            stock.submit_offer(IdempotencyKey::from(key.as_str()), &agent, &destination, &terms).await.unwrap();
+        });
+        SubmittedOffer { offer_key: 0, receipt: None }
+    }
+}
 
 impl Pool {
     pub async fn open(stock: PurseRef, proceeds: PurseRef, terms: Option<Terms>) -> Result<Self> {

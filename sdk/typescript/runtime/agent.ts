@@ -90,8 +90,10 @@ async function rejectOfferOnError(result: Promise<void>, offerId: bigint): Promi
 }
 
 function acceptClosure(this: Agent<unknown>, offerId: bigint, reason: CloseReason, data: unknown): unknown {
-  if (data instanceof Mismatch) return this.handleUnreadableOfferClosed?.(offerId, reason);
-  return this.handleOfferClosed?.(offerId, reason, data);
+  if (!(data instanceof Mismatch)) return this.handleOfferClosed?.(offerId, reason, data);
+  if (this.handleUnreadableOfferClosed) return this.handleUnreadableOfferClosed(offerId, reason);
+  const error = new KenvatError(data.message, "InvalidArgument");
+  if (this.handleOfferClosed) logError(`handleOfferClosed cannot read the data of offer ${offerId}`, error);
 }
 
 function acceptRefusal(this: Agent<unknown>, openOfferIds: bigint[], reason: string): unknown {

@@ -41,6 +41,14 @@ export async function settleFills(fills: Fill[], fees: Fee[] = []): Promise<void
   await callEscrow("settle", [[], fees, fills]);
 }
 
+/** Stands for an absent `token_id` in a key and in a state. A state of SDK 0.4.0 has no `token_id` for any offer. */
+const NO_TOKEN_ID = 0n;
+
+/** Returns `undefined` if the token is unknown. An offer from an escrow has the field even without a token. */
+function getTokenId(offer: Offer): bigint | undefined {
+  return "token_id" in offer ? (offer.token_id ?? NO_TOKEN_ID) : undefined;
+}
+
 /** Collects the offers of groups, which reach their agent one by one. */
 export class OfferGroups {
   private readonly members = new Map<string, Offer[]>();
@@ -48,12 +56,17 @@ export class OfferGroups {
 
   /** Returns the offers of the group that `offer` completes, in their order of arrival. An offer without a group is returned alone. */
   addOffer(offer: Offer): Offer[] | undefined {
-    const { account, group, subject, token_id } = offer;
+    const { account, group, subject } = offer;
     if (!group) return [offer];
-    const key = `${account} ${token_id} ${group.id} ${group.size}${subject === undefined ? "" : ` ${subject}`}`;
-    const members = [...(this.members.get(key) ?? []), offer];
+    const createKey = (tokenId?: bigint) =>
+      `${account} ${tokenId} ${group.id} ${group.size}${subject === undefined ? "" : ` ${subject}`}`;
+    // The offers whose token is unknown join the next offer that matches them otherwise. The escrow checks the group anyway.
+    const [key, unknownTokenMembers] = [createKey(getTokenId(offer)), this.members.get(createKey()) ?? []];
+    this.members.delete(createKey());
+    const newMember = offer.token_id === NO_TOKEN_ID ? { ...offer, token_id: undefined } : offer;
+    const members = [...(this.members.get(key) ?? []), ...unknownTokenMembers, newMember];
     this.members.set(key, members);
-    this.keys.set(offer.id, key);
+    for (const { id } of [...unknownTokenMembers, offer]) this.keys.set(id, key);
     return BigInt(members.length) === group.size ? this.takeMembers(offer.id) : undefined;
   }
 
@@ -66,7 +79,8 @@ export class OfferGroups {
 
   /** For `exportState`. The new code adds them again. */
   listOffers(): Offer[] {
-    return [...this.members.values()].flat();
+    const markToken = (offer: Offer) => ("token_id" in offer ? { ...offer, token_id: getTokenId(offer) } : offer);
+    return [...this.members.values()].flat().map(markToken);
   }
 
   private takeMembers(offerId: bigint): Offer[] {

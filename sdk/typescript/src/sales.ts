@@ -1,12 +1,14 @@
 // Lets an agent be the counterparty of the offers that it receives.
 
-import { ensure, exportObject, getVat, rejectOffer, retireObject } from "../runtime/api.js";
+import { ensure, exportObject, getVat, rejectOffer, retireObject, withTimeout } from "../runtime/api.js";
 import { proposeSettlement, settleFills } from "./offers.js";
 import type { Amount, IdempotencyKey, Offer, Purse, Terms } from "./rights.js";
 import type { Reference } from "./types.js";
 
 /** Bounds the time for which an overloaded escrow holds the seller's goods. */
 const COUNTEROFFER_TIMEOUT_US = 60_000_000n;
+/** Bounds the wait for a standing offer's `handleOffer`, which never runs if its turn fails. */
+const ARRIVAL_TIMEOUT_MS = 60_000;
 
 /** The agent's own offer, whose `give` it sells in parts. */
 export interface StandingOffer {
@@ -73,18 +75,17 @@ export async function openStandingOffer(
   terms: Terms,
 ): Promise<StandingOffer> {
   let id: bigint | undefined;
+  const arrival = Promise.withResolvers<bigint>();
   // The escrow lets any object of the same vat decide the offer.
-  const agent = exportObject({ handleOffer: (offer: Offer): void => void (id = offer.id) });
+  const agent = exportObject({ handleOffer: (offer: Offer): void => arrival.resolve((id = offer.id)) });
   try {
     const { offer_key, receipt } = await stock.submitOffer(key, agent, proceeds, {
       ...terms,
       min_fill: terms.min_fill ?? 1n,
     });
     ensure(!receipt, `the standing offer was ${receipt?.reason}`);
-    // The offer may still wait in the inbox of a busy vat. A spending facet cannot inspect it.
-    const useReceivedId = (error: unknown) => (id === undefined ? Promise.reject(error as Error) : { id });
-    const offerId = id ?? (await stock.inspectOffer(offer_key).catch(useReceivedId))?.id;
-    ensure(offerId !== undefined, "the standing offer has ended");
+    // The ledger's reply can overtake the offer in the inbox of a busy vat.
+    const offerId = id ?? (await withTimeout(arrival.promise, ARRIVAL_TIMEOUT_MS));
     return { id: offerId, offer_key, stock_ledger: getVat(stock), price_ledger: getVat(proceeds) };
   } catch (error) {
     if (id !== undefined) rejectOffer(id, (error as Error).message);

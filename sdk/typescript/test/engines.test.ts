@@ -4,6 +4,7 @@ import { test } from "node:test";
 
 import { buildContract, TestCluster } from "kenvat/testing";
 
+import type Settings from "./contracts/settings.js";
 import type Vault from "./contracts/vault.js";
 
 const [releasedModule, module] = [
@@ -77,4 +78,37 @@ test("known_issue_upgrade_from_engine_1_waits_for_a_one_way_method", async () =>
 
 test("known_issue_engine_1_exports_a_large_float", async () => {
   await assert.rejects(upgradeWithLargeFloat(releasedModule), /may have been rounded/);
+});
+
+const settingsModule = buildContract("test/contracts/settings.ts");
+
+async function deployReleasedSettings(name: Parameters<Settings["setValue"]>[0]) {
+  const [alice, code] = [
+    await new TestCluster().createAccount("alice"),
+    readFileSync("test/released/settings-0.4.0.wasm"),
+  ];
+  const vat = await alice.deploy<Settings>(code, [], { isUpgradable: true });
+  await vat.root.setValue(name);
+  return vat;
+}
+
+test("an upgrade from engine 1 fails if a union permits two forms of a value", async () => {
+  for (const name of ["price", "limit"] as const) {
+    const vat = await deployReleasedSettings(name);
+    await assert.rejects(vat.upgrade(settingsModule), new RegExp(`${name}: .*a number or a bigint`));
+    assert.equal(await vat.root.getForm(name), "bigint");
+  }
+});
+
+test("an upgrade from engine 1 keeps a long Map under a union with a record", async () => {
+  const vat = await deployReleasedSettings("stock");
+  await vat.upgrade(settingsModule);
+  assert.equal(await vat.root.getForm("stock"), "Map");
+});
+
+test("known_issue_upgrade_from_engine_1_keeps_a_bigint_under_unknown", async () => {
+  const vat = await deployReleasedSettings("extra");
+  await vat.upgrade(settingsModule);
+  const form = await vat.root.getForm("extra");
+  assert.throws(() => assert.equal(form, "bigint"), { actual: "number" });
 });

@@ -327,18 +327,34 @@ export class SchemaWriter {
       (kind: Kind, ...operands: Operand[]) =>
       () =>
         this.writeRecord([kind, ...operands]);
-    const writeData = (data: Parameter | undefined) =>
-      data ? writeKind(Kind.Fallible, () => this.writeParameter(data)) : writeKind(Kind.Ignored);
+    // The data must have the type of one of `alternatives`, of which the first that loses nothing is used.
+    const writeData = (alternatives: Parameter[]) => {
+      const writers = alternatives
+        .filter((data, index) => alternatives.findIndex(({ type }) => type === data.type) === index)
+        .map((data) => () => this.writeParameter(data));
+      if (!writers.length) return writeKind(Kind.Ignored);
+      return writeKind(Kind.Fallible, writers[1] ? writeKind(Kind.Union, writers.length, ...writers) : writers[0]!);
+    };
     const offerParameters = { escrow: writeKind(Kind.Reference, 0), offer: writeSdkType("Offer") };
-    // Each hook gets the data that it declares. One without that parameter checks it for the others.
-    const sharedData = groupData && groupData.type !== offerData?.type ? undefined : offerData;
+    // A hook may declare a supertype of another hook's data, such as some of its fields. One without that parameter checks it for the others.
+    const isSubtype = (other: Parameter, data: Parameter) =>
+      !(other.type.flags & ts.TypeFlags.Any) && this.checker.isTypeAssignableTo(other.type, data.type);
+    const addSubtypes = (data: Parameter, others: (Parameter | undefined)[]) => [
+      ...others.filter((other): other is Parameter => !!other && isSubtype(other, data)),
+      data,
+    ];
+    const offerTypes = offerData ? [offerData] : closureData ? addSubtypes(closureData, [groupData]) : [];
+    const groupTypes = groupData ? addSubtypes(groupData, [offerData]) : offerTypes;
+    const acceptedTypes = offerTypes.length ? [...offerTypes, ...groupTypes] : [];
+    const needsOwnType = closureData && !acceptedTypes.every((data) => isSubtype(data, closureData));
+    const closureTypes = needsOwnType ? addSubtypes(closureData, acceptedTypes) : acceptedTypes;
     const parameters: Record<(typeof AGENT_METHODS)[number], Record<string, () => number>> = {
-      handle_offer: { ...offerParameters, data: writeData(offerData ?? closureData) },
-      handle_group_offer: { ...offerParameters, data: writeData(groupData ?? offerData ?? closureData) },
+      handle_offer: { ...offerParameters, data: writeData(offerTypes) },
+      handle_group_offer: { ...offerParameters, data: writeData(groupTypes) },
       handle_offer_closed: {
         id: writeKind(Kind.Unsigned),
         reason: writeSdkType("CloseReason"),
-        data: writeData(closureData ?? sharedData),
+        data: writeData(closureTypes),
       },
       handle_settlement_refused: { id: writeSdkType("Items"), reason: writeKind(Kind.Text) },
     };

@@ -117,7 +117,7 @@ fn accept_refusal<T: Agent>(this: &Shared<T>, call: &mut Call<'_>) -> Result {
 /// A funded offer that was made to this vat. It dereferences to its terms.
 #[derive(Debug, Encode, Decode)]
 #[value(crate = crate)]
-pub struct Offer(OfferView);
+pub struct Offer(pub(crate) OfferView);
 
 impl Deref for Offer {
     type Target = OfferView;

@@ -1,6 +1,8 @@
 //! Lets an agent be the counterparty of an offer that it received.
 
 use alloc::vec::Vec;
+use core::future::poll_fn;
+use core::task::{Poll, Waker};
 use core::time::Duration;
 
 use kenvat_interface::Data;
@@ -9,10 +11,12 @@ use crate::rights::{
     Agent, Allocation, Amount, CloseReason, Fill, IdempotencyKey, Offer, OfferId, Outcome, PurseRef, Terms,
     propose_settlement, reject_offer, settle_fills,
 };
-use crate::{Call, Decode, Encode, Exported, Object, Result, Shared, ensure, format_error};
+use crate::{Call, Decode, Encode, Exported, Object, Result, Shared, ensure, format_error, with_timeout};
 
 /// Bounds the time for which an overloaded escrow holds the seller's goods.
 const COUNTEROFFER_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the wait for a standing offer's `handle_offer`, which never runs if its turn fails.
+const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Sells `offer` what it wants from `stock`, for `price` units that go to `proceeds`. The rest of what it gives is change.
 ///
@@ -77,27 +81,23 @@ impl StandingOffer {
     /// After an error, nothing stays in escrow. `stock.wait_for_receipt(key)` returns when the offer has been sold out, cancelled or has expired.
     pub async fn open(key: IdempotencyKey<'_>, stock: &PurseRef, proceeds: &PurseRef, terms: Terms) -> Result<Self> {
         let (agent, terms) =
-            (Exported::new(StandingAgent(None)), Terms { min_fill: terms.min_fill.or(Some(1)), ..terms });
+            (Exported::new(StandingAgent::default()), Terms { min_fill: terms.min_fill.or(Some(1)), ..terms });
         let result = async {
             let submitted = stock.submit_offer(key, &agent, proceeds, &terms).await?;
             if let Some(receipt) = submitted.receipt {
                 return Err(format_error!("the standing offer was {}", receipt.reason.unwrap_or_default()));
             }
-            let (offer_key, get_received_id) = (submitted.offer_key, || agent.borrow().0);
-            // The offer may still wait in the inbox of a busy vat. A spending facet cannot inspect it.
-            let id = match get_received_id() {
-                Some(id) => id,
-                None => match stock.inspect_offer(offer_key).await {
-                    Ok(info) => info.and_then(|info| info.id).ok_or("the standing offer has ended")?,
-                    Err(error) => get_received_id().ok_or(error)?,
-                },
-            };
+            // The ledger's reply can overtake the offer in the inbox of a busy vat.
+            let arrival = poll_fn(|context| agent.borrow_mut().poll_offer_id(context.waker()));
+            let id =
+                with_timeout(ARRIVAL_TIMEOUT, arrival).await?.ok_or("the standing offer has not reached its agent")?;
+            let offer_key = submitted.offer_key;
             Ok(Self { id, offer_key, stock_ledger: stock.get_vat(), price_ledger: proceeds.get_vat() })
         };
         let result = result.await;
         // An offer that arrives later is refunded.
         agent.retire();
-        result.inspect_err(|error| agent.borrow().0.iter().for_each(|&id| reject_offer(id, error.message())))
+        result.inspect_err(|error| agent.borrow().offer_id.iter().for_each(|&id| reject_offer(id, error.message())))
     }
 
     /// As [`fill_offer_with_payout`], from this offer. Many sales can be in progress at once.
@@ -112,13 +112,25 @@ impl StandingOffer {
 }
 
 /// Accepts a standing offer, and keeps its id. The escrow lets any object of the same vat decide it.
-struct StandingAgent(Option<OfferId>);
+#[derive(Default)]
+struct StandingAgent {
+    offer_id: Option<OfferId>,
+    waker: Option<Waker>,
+}
+
+impl StandingAgent {
+    fn poll_offer_id(&mut self, waker: &Waker) -> Poll<OfferId> {
+        self.waker = self.offer_id.is_none().then(|| waker.clone());
+        self.offer_id.map_or(Poll::Pending, Poll::Ready)
+    }
+}
 
 impl Agent for StandingAgent {
     type Data = Data;
 
     fn handle_offer(&mut self, offer: Offer, _: Data) {
-        self.0 = Some(offer.id);
+        self.offer_id = Some(offer.id);
+        self.waker.take().into_iter().for_each(Waker::wake);
     }
 
     fn handle_offer_closed(&mut self, _: OfferId, _: CloseReason, _: Data) {}

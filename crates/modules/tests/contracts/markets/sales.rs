@@ -11,6 +11,8 @@ use crate::market::{
     create_terms, remove_settlement,
 };
 
+const RELEASED_FIXTURE: &[u8] = include_bytes!("../../released/sdk-fixture-0.4.0.wasm");
+
 fn create_purchase(give: u64, want: u64, price: u64, payout: u64) -> Terms {
     create_terms(give, want).with_data(&(price, payout))
 }
@@ -75,6 +77,20 @@ fn standing_offer_opens_through_a_spending_facet() -> Result {
     let pool: Handle = market.call(fixture.root, "create_pool", &(facet, proceeds, create_terms(100, 100)))?;
     let offer = market.make_offer(coins.treasury, pool, goods.treasury, create_purchase(30, 10, 30, 10));
     assert_eq!(market.wait_for_receipt(offer)?, create_payout_receipt(10));
+    Ok(())
+}
+
+#[test]
+fn standing_offer_opens_if_the_answer_of_its_purse_overtakes_it() -> Result {
+    let mut market = Market::default();
+    let [goods, coins] = [(); 2].map(|()| market.open_ledger(UNITS));
+    let (stock, proceeds, fixture) =
+        (market.open_purse(goods, 100), market.open_purse(coins, 0), market.spawn_fixture());
+    let delayed_stock: Handle = market.call(fixture.root, "create_pool", &(stock, proceeds))?;
+    market.call::<Handle>(fixture.root, "create_pool", &(delayed_stock, proceeds, create_terms(100, 100)))?;
+    market.advance_time(Duration::from_secs(1));
+    market.assert_balance(stock, 0);
+    market.assert_no_turn_failed();
     Ok(())
 }
 
@@ -152,6 +168,47 @@ fn agent_separates_equal_groups_of_two_tokens() -> Result {
     let offers = [users[0], users[1], users[1], users[0]].map(|[purse, pool]| {
         let offer = market.make_offer(purse, pool, purse, create_terms(1, 0).with_group(1, 2));
         market.advance_time(std::time::Duration::from_secs(1));
+        offer
+    });
+    offers.into_iter().for_each(|offer| assert_eq!(market.wait_for_receipt(offer), Ok(create_payout_receipt(0))));
+    Ok(())
+}
+
+/// Returns `references` as the session of a new restricted token has them.
+fn share_with_token(market: &mut Market, references: [Handle; 2]) -> Result<[Handle; 2]> {
+    let home = market.home;
+    let restricted_home = market.attenuate(home, Some(&["lookup"]), None)?;
+    let session = market.export_token(home, restricted_home).and_then(|token| market.open_session(token))?;
+    Ok(references.map(|reference| market.share_reference(reference, session).unwrap()))
+}
+
+#[test]
+fn group_of_a_token_completes_across_an_upgrade_from_sdk_0_4_0() -> Result {
+    let mut market = Market::default();
+    let (purse, fixture) = (market.open_ledger(UNITS).treasury, market.spawn_fixture());
+    market.upgrade_vat(fixture.control, RELEASED_FIXTURE)?;
+    let pool: Handle = market.call(fixture.root, "create_pool", &(purse, purse))?;
+    let [purse, pool] = share_with_token(&mut market, [purse, pool])?;
+    let offers = [(); 3].map(|()| {
+        let offer = market.make_offer(purse, pool, purse, create_terms(1, 0).with_group(1, 3));
+        market.advance_time(Duration::from_secs(1));
+        market.upgrade_vat(fixture.control, FIXTURE).unwrap();
+        offer
+    });
+    offers.into_iter().for_each(|offer| assert_eq!(market.wait_for_receipt(offer), Ok(create_payout_receipt(0))));
+    Ok(())
+}
+
+#[test]
+fn token_does_not_join_the_group_of_its_account_after_an_upgrade() -> Result {
+    let mut market = Market::default();
+    let (purse, fixture) = (market.open_ledger(UNITS).treasury, market.spawn_fixture());
+    let owner = [purse, market.call(fixture.root, "create_pool", &(purse, purse))?];
+    let user = share_with_token(&mut market, owner)?;
+    let offers = [owner, user, user, owner].map(|[purse, pool]| {
+        let offer = market.make_offer(purse, pool, purse, create_terms(1, 0).with_group(1, 2));
+        market.advance_time(Duration::from_secs(1));
+        market.upgrade_vat(fixture.control, FIXTURE).unwrap();
         offer
     });
     offers.into_iter().for_each(|offer| assert_eq!(market.wait_for_receipt(offer), Ok(create_payout_receipt(0))));

@@ -48,6 +48,10 @@ impl<'a> Decoder<'a> {
         self.tables.as_ref()?.hints.as_deref()
     }
 
+    pub(super) fn is_state_without_hints(&self) -> bool {
+        self.tables.as_ref().is_some_and(|tables| tables.hints.is_none())
+    }
+
     /// Returns whether the next item has `hint`.
     pub(super) fn has_hint(&self, hint: Hint) -> bool {
         self.find_hints().is_some_and(|hints| hints.binary_search(&hint.encode(self.cbor.position())).is_ok())

@@ -15,6 +15,9 @@ use crate::schema::{Kind, Type};
 use crate::state::format::Hint;
 use crate::value::Value;
 
+const AMBIGUOUS_FORM_MESSAGE: &str = "the old code's engine 1 does not record whether this value has a number or a bigint, \
+    an array or a Set, an object or a Map; declare only one of the two forms for this upgrade";
+
 /// How the value that a type yields differs from its item.
 #[derive(Clone, Default)]
 pub struct Loss {
@@ -24,6 +27,8 @@ pub struct Loss {
     pub conversion_count: u32,
     /// Whether the item has a deferred collection, which may not fit after all.
     pub has_unread_items: bool,
+    /// In a state without hints, the positions of the items that the type reads as a `bigint`, a `Set` or a `Map`.
+    assumed_hint_positions: Vec<usize>,
 }
 
 /// A member that has passed its trial.
@@ -67,18 +72,22 @@ impl<'a> Decoder<'a> {
     /// Records whether the next `item` was another kind of value than `kind` yields.
     #[inline(never)]
     pub(super) fn count_conversion(&mut self, item: Item, kind: Kind) -> Result<()> {
-        let (has_hints, is_undefined) = (self.find_hints().is_some(), self.cbor.datatype()? == Head::Undefined);
+        let (has_hints, head) = (self.find_hints().is_some(), self.cbor.datatype()?);
+        let is_undefined = head == Head::Undefined;
+        let yields_hinted_form =
+            matches!(kind, Kind::BigInt | Kind::Unsigned | Kind::BigIntLiteral(_) | Kind::Set(_) | Kind::Map(..));
         let is_converted = match (item, kind) {
             (_, Kind::Any | Kind::Union(_) | Kind::Ignored | Kind::Fallible(_)) => false,
             (Item::Null, Kind::Reply) => is_undefined || !has_hints,
             (Item::Null, kind) => is_undefined != matches!(kind, Kind::Undefined),
-            (Item::Unsigned | Item::Negative, kind) => {
-                has_hints
-                    && self.has_hint(Hint::BigInt)
-                        != matches!(kind, Kind::BigInt | Kind::Unsigned | Kind::BigIntLiteral(_))
+            // Engine 1 also has one tag for a long `Map`, and another for a long object.
+            (Item::Map, _) if has_hints || head == Head::Tag => self.is_marked_as_map() != yields_hinted_form,
+            _ if self.is_state_without_hints() => {
+                self.loss.assumed_hint_positions.extend(yields_hinted_form.then(|| self.cbor.position()));
+                false
             }
-            (Item::Array, kind) => self.has_hint(Hint::Set) != matches!(kind, Kind::Set(_)),
-            (Item::Map, kind) => has_hints && self.has_hint(Hint::Map) != matches!(kind, Kind::Map(..)),
+            (Item::Unsigned | Item::Negative, _) => has_hints && self.has_hint(Hint::BigInt) != yields_hinted_form,
+            (Item::Array, _) => self.has_hint(Hint::Set) != yields_hinted_form,
             _ => false,
         };
         self.loss.conversion_count += u32::from(is_converted);
@@ -117,13 +126,15 @@ impl<'a> Decoder<'a> {
         let Some(second) = candidates.next() else { return self.read_item(item, first.get_kind()) };
         let text = if item == Item::Text { Some(self.peek_text()?) } else { None };
         let (mut trials, mut causes) = (Vec::new(), Vec::new());
+        // Without hints, a later member may yield another form with no loss either.
+        let needs_all_trials = self.is_state_without_hints();
         for member in [first, second].into_iter().chain(candidates) {
             // Formatting a mismatch for each other literal would be slow.
             if matches!(member.get_kind(), Kind::TextLiteral(name) if Some(name.bytes()) != text) {
                 continue;
             }
             match self.try_item(item, member) {
-                Ok(trial) if trial.loss.get_rank() == (0, 0) && !trial.loss.has_unread_items => {
+                Ok(trial) if trial.loss.get_rank() == (0, 0) && !trial.loss.has_unread_items && !needs_all_trials => {
                     trials = Vec::from([trial]);
                     break;
                 }
@@ -156,8 +167,13 @@ impl<'a> Decoder<'a> {
             return Err(Mismatch("the value has fields of several alternatives, and none has them all".into()));
         }
         if !self.is_trial {
-            return Ok(Some(*member));
+            let has_other_form = |Trial { loss: other, .. }: &Trial| {
+                other.get_rank() == loss.get_rank() && other.assumed_hint_positions != loss.assumed_hint_positions
+            };
+            let is_ambiguous = trials.iter().any(has_other_form);
+            return if is_ambiguous { Err(Mismatch(AMBIGUOUS_FORM_MESSAGE.into())) } else { Ok(Some(*member)) };
         }
+        self.loss.assumed_hint_positions.extend_from_slice(&loss.assumed_hint_positions);
         self.loss.skipped_ranges.extend_from_slice(&loss.skipped_ranges);
         self.loss.conversion_count += loss.conversion_count;
         self.loss.has_unread_items |= loss.has_unread_items;
