@@ -13,3 +13,5 @@ then declares one form in `importState`. The tag of a long `Map` counts as a hin
 block the upgrade of each contract that keeps plain data under `unknown`. The test is `known_issue_upgrade_from_engine_1_keeps_a_bigint_under_unknown`.
 
 **Tests.** The two tests of "an upgrade from engine 1" in `sdk/typescript/test/engines.test.ts`.
+
+**Also open, in both engines.** A state omits each field whose value is `undefined`, so a record loses such a key. The test is `known_issue_upgrade_keeps_the_key_of_an_undefined_value_in_a_record`.

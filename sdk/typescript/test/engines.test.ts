@@ -6,6 +6,7 @@ import { buildContract, TestCluster } from "kenvat/testing";
 
 import type Settings from "./contracts/settings.js";
 import type Vault from "./contracts/vault.js";
+import { buildProject } from "./projects.js";
 
 const [releasedModule, module] = [
   readFileSync("test/released/vault-0.4.0.wasm"),
@@ -111,4 +112,19 @@ test("known_issue_upgrade_from_engine_1_keeps_a_bigint_under_unknown", async () 
   await vat.upgrade(settingsModule);
   const form = await vat.root.getForm("extra");
   assert.throws(() => assert.equal(form, "bigint"), { actual: "number" });
+});
+
+test("known_issue_upgrade_keeps_the_key_of_an_undefined_value_in_a_record", async () => {
+  const source = `
+    export default class Limits {
+      private limits: Record<string, bigint | undefined> = { ann: undefined, bob: 1n };
+      listKeys(): string[] { return Object.keys(this.limits); }
+      exportState(): Record<string, bigint | undefined> { return this.limits; }
+      static importState(limits: Record<string, bigint | undefined>): Limits { return Object.assign(new Limits(), { limits }); }
+    }`;
+  const [alice, code] = [await new TestCluster().createAccount("alice"), buildProject({ "src/contract.ts": source })];
+  const vat = await alice.deploy<{ listKeys(): string[] }>(code, [], { isUpgradable: true });
+  await vat.upgrade(code);
+  const keys = await vat.root.listKeys();
+  assert.throws(() => assert.deepEqual(keys, ["ann", "bob"]), { actual: ["bob"] });
 });
