@@ -148,9 +148,21 @@ impl Membership {
 
     /// Returns the membership in which the former voter `id`, which is outgoing, receives the log again. It then becomes the third
     /// voter until its replacement has caught up. No membership may have reached its target since `id` was an elector.
-    pub fn plan_return(&self, id: WorkerId) -> Option<Self> {
-        let is_needed = self.voters.len() == MIN_VOTER_COUNT && self.transitional.is_none();
-        (is_needed && self.members().all(|member| member != id)).then(|| self.create_transition(id))
+    ///
+    /// It returns `None` if [`Self::plan_change`] would undo the step, since the two would then alternate at every commit.
+    pub fn plan_return(
+        &self,
+        id: WorkerId,
+        leader: WorkerId,
+        get_health: impl Fn(WorkerId) -> MemberHealth,
+        get_domain: impl Fn(WorkerId) -> Option<usize>,
+    ) -> Option<Self> {
+        if !self.lacks_third_voter() || self.transitional.is_some() || self.members().any(|member| member == id) {
+            return None;
+        }
+        let get_health = |member| if member == id { MemberHealth::InSync } else { get_health(member) };
+        let planner = Planner { current: self, leader, get_health: &get_health, get_domain: &get_domain };
+        (planner.promote_learner(id).is_some() && !planner.has_promotable_learner()).then(|| self.create_transition(id))
     }
 
     /// Returns the membership in which a learner takes the place of the lost one of two voters, beside the `survivor`.
@@ -164,6 +176,10 @@ impl Membership {
         let is_suitable = |&id: &WorkerId| planner.is_in_sync(id) && !planner.is_dominant(id, &[survivor, id]);
         let voters = WorkerList::from_slice(&[survivor, self.learners().find(is_suitable)?]);
         Some(Self { voters, transitional: None, ..self.clone() })
+    }
+
+    fn lacks_third_voter(&self) -> bool {
+        self.voters.len() == MIN_VOTER_COUNT && self.target.len() > MIN_VOTER_COUNT
     }
 
     /// Returns the membership in which `id` is the transitional replica.
@@ -221,9 +237,13 @@ impl Planner<'_> {
     /// Returns whether the transitional replica `id` is outgoing, and is catching up to become the third voter.
     fn is_returning(&self, id: WorkerId) -> bool {
         self.is_outgoing(id)
-            && self.current.voters.len() == MIN_VOTER_COUNT
+            && self.current.lacks_third_voter()
             && (self.get_health)(id) == MemberHealth::Lagging
-            && self.current.learners().all(|learner| self.promote_learner(learner).is_none())
+            && !self.has_promotable_learner()
+    }
+
+    fn has_promotable_learner(&self) -> bool {
+        self.current.learners().any(|learner| self.promote_learner(learner).is_some())
     }
 
     /// Returns the membership in which `id` votes, if it should.
@@ -234,7 +254,7 @@ impl Planner<'_> {
             self.is_in_sync(id) || voters.len() == MIN_VOTER_COUNT && (self.get_health)(id) == MemberHealth::Slow;
         let awaits_demotion = voters.len() > target.len()
             && voters.iter().any(|&voter| self.is_outgoing(voter) && self.is_demotable(voter));
-        let is_surplus = self.is_outgoing(id) && voters.len() > MIN_VOTER_COUNT;
+        let is_surplus = self.is_outgoing(id) && !self.current.lacks_third_voter();
         if is_surplus || !is_promotable || awaits_demotion || self.current.replacement.is_some() {
             return None;
         }

@@ -152,7 +152,7 @@ impl Leader {
             let is_running =
                 |&&voter: &&WorkerId| peers.is_reachable(voter) && peers.get_silent_duration(voter) < LAGGING_TIMEOUT;
             let voters = log.former_voters().iter().filter(|voter| placement.outgoing.contains(voter));
-            voters.filter(is_running).find_map(|&voter| membership.plan_return(voter))
+            voters.filter(is_running).find_map(|&voter| membership.plan_return(voter, id, get_health, get_domain))
         };
         let next = (membership.adopt_placement(placement))
             .or_else(|| membership.plan_change(id, get_health, get_domain))

@@ -105,3 +105,25 @@ fn second_replica_leads_while_the_first_is_down_even_if_the_third_wins_the_elect
     cluster.start_all();
     cluster.assert_recovery();
 }
+
+/// The new replica cannot catch up, and worker 6 restarts. A third voter would give zone 0 a quorum, or exceed the target.
+#[test]
+fn membership_is_stable_after_the_restart_of_an_outgoing_replica_that_cannot_vote() {
+    for (replicas, new_replicas, expected_voters) in [([3, 4, 6], &[3, 4, 5][..], [3, 4]), ([4, 8, 6], &[4, 5], [4, 6])]
+    {
+        let mut cluster = start_cluster(&replicas);
+        cluster.kill_worker(5);
+        cluster.move_shard(SHARD, new_replicas);
+        cluster.run_for(seconds(7));
+        cluster.kill_worker(6);
+        cluster.run_for(seconds(2));
+        cluster.start_worker(6);
+        cluster.run_for(seconds(3));
+        let change_count = cluster.sum_metric("replication_membership_changes_total");
+        cluster.run_for(seconds(3));
+        assert_eq!(cluster.sum_metric("replication_membership_changes_total"), change_count, "{new_replicas:?}");
+        assert_eq!(cluster.get_voters(4), expected_voters);
+        cluster.start_all();
+        cluster.assert_recovery();
+    }
+}
