@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kenvat_protocol::WorkerId;
-use kenvat_protocol::replica_storage::LogPosition;
+use kenvat_protocol::replica_storage::{DiskId, LogPosition};
 use rand::Rng;
 
 use crate::context::{Context, WorkerState};
@@ -14,6 +14,10 @@ use crate::message::{GroupMessage, RaftEnvelope, RaftMessage};
 
 /// The rejoins of both sides find a fork again at every tick. It ends once its peer has been reachable for this long without that.
 const FORK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The stored form of [`Forks`]. A peer whose evidence is its cluster map has the id of the disk that holds that map. Such a peer
+/// reports nothing for a time after each restart, so [`FORK_TIMEOUT`] runs only while it names another disk.
+pub type ForkedPeers = BTreeMap<WorkerId, Option<DiskId>>;
 
 /// The peers whose logs contradict this replica's. While there is one, the replica finishes no rejoin, and neither changes
 /// nor serves its log. They are stored, so only an operator ends a fork: by replacing one side's directory, or declaring it lost.
@@ -25,7 +29,7 @@ pub struct Forks {
 
 impl Forks {
     pub fn from_log(log: &ReplicaLog) -> Self {
-        Self { peers: log.forked_peers().iter().map(|&peer| (peer, FORK_TIMEOUT)).collect() }
+        Self { peers: log.forked_peers().keys().map(|&peer| (peer, FORK_TIMEOUT)).collect() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -43,21 +47,32 @@ impl Forks {
             let (shard, last) = (context.shard, log.last());
             tracing::error!(%shard, %peer, ?last, ?peer_last, "the replica stops, because a peer has another history");
             context.worker.counters.forks += 1;
-            log.save_forked_peers(self.list_peers(), context);
+        }
+        let stored_disk = log.forked_peers().get(&peer).copied();
+        let is_map_fork = peer_last == LogPosition::default();
+        let disk = context.worker.peers.get_disk_id(peer).filter(|_| is_map_fork).or(stored_disk.flatten());
+        if stored_disk != Some(disk) {
+            let mut forked_peers = log.forked_peers().clone();
+            forked_peers.insert(peer, disk);
+            log.save_forked_peers(forked_peers, context);
         }
     }
 
     pub fn handle_tick(&mut self, log: &mut ReplicaLog, context: &mut Context) {
         let WorkerState { peers, options, .. } = &*context.worker;
         self.peers.retain(|&peer, remaining_duration| {
-            *remaining_duration = match peers.is_reachable(peer) {
+            let map_disk = log.forked_peers().get(&peer).copied().flatten();
+            let may_hold_map = map_disk.is_some_and(|disk| peers.get_disk_id(peer).is_none_or(|id| id == disk));
+            *remaining_duration = match peers.is_reachable(peer) && !may_hold_map {
                 true => remaining_duration.saturating_sub(options.tick_interval),
                 false => FORK_TIMEOUT,
             };
             !remaining_duration.is_zero() && !peers.is_lost(peer)
         });
         if self.peers.len() < log.forked_peers().len() {
-            log.save_forked_peers(self.list_peers(), context);
+            let mut forked_peers = log.forked_peers().clone();
+            forked_peers.retain(|peer, _| self.peers.contains_key(peer));
+            log.save_forked_peers(forked_peers, context);
         }
     }
 

@@ -37,6 +37,7 @@ struct Peer {
     is_link_closed: bool,
     has_sent_message: bool,
     has_partial_message: bool,
+    has_sent_heartbeat: bool,
     last_heartbeat: Heartbeat,
     inflight_bytes: usize,
 }
@@ -49,6 +50,7 @@ impl Peer {
         is_link_closed: false,
         has_sent_message: false,
         has_partial_message: false,
+        has_sent_heartbeat: false,
         last_heartbeat: Heartbeat {
             is_receiving: true,
             has_partial_message: false,
@@ -110,6 +112,12 @@ impl Peers {
         self.get_peer(id).last_heartbeat.eligibility
     }
 
+    /// Returns the disk that the last heartbeat of `id` has named.
+    pub fn get_disk_id(&self, id: WorkerId) -> Option<DiskId> {
+        let peer = self.get_peer(id);
+        peer.has_sent_heartbeat.then_some(peer.last_heartbeat.disk)
+    }
+
     pub fn has_sent_message(&self, id: WorkerId) -> bool {
         self.get_peer(id).has_sent_message
     }
@@ -152,7 +160,7 @@ impl Peers {
             (peer.silent_duration, peer.last_message_at) = (Duration::ZERO, now);
             (peer.is_link_closed, peer.has_sent_message, peer.has_partial_message) = (false, true, false);
             if let Message::Heartbeat(heartbeat) = message {
-                peer.last_heartbeat = *heartbeat;
+                (peer.has_sent_heartbeat, peer.last_heartbeat) = (true, *heartbeat);
             }
         });
     }

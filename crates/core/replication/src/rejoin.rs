@@ -291,7 +291,7 @@ impl Rejoin {
         context: &mut Context,
     ) -> Result<bool, StateError> {
         let members = placement.members().chain(log.membership().members());
-        members.chain(log.forked_peers().iter().copied()).for_each(|peer| self.add_peer(peer, context));
+        members.chain(log.forked_peers().keys().copied()).for_each(|peer| self.add_peer(peer, context));
         if is_injected(Defect::VoteFromRolledBackDisk) && log.last().index > 0 {
             return Ok(log.is_durable(context));
         }

@@ -371,7 +371,7 @@ impl Replica {
     /// Returns the workers whose failure matters to this replica, possibly with repetitions.
     pub fn list_peers(&self) -> impl Iterator<Item = WorkerId> {
         let members = self.placement.members().chain(self.log.membership().members());
-        members.chain(self.get_leader_id()).chain(self.log.forked_peers().iter().copied())
+        members.chain(self.get_leader_id()).chain(self.log.forked_peers().keys().copied())
     }
 
     /// Returns whether this replica leads, but cannot commit until a learner has replaced the other, lost voter.

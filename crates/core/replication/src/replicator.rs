@@ -186,7 +186,7 @@ impl Replicator {
     }
 
     /// Stops the replica of `shard` on `peer`, whose group lacks entries that this worker knows to be committed, although it may
-    /// have no replica. The effect ends if this worker runs on without repeating the call at every tick.
+    /// have no replica. Repeat the call at every tick. The effect lasts until this worker runs on another disk, or is declared lost.
     pub fn report_fork(&mut self, shard: ShardId, peer: WorkerId) {
         let message = Message::Group(shard, GroupMessage::Fork { last: LogPosition::default() });
         self.worker.outbox.push((peer, message, Urgency::Immediate));

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::fencing::{Epoch, EpochList};
+use crate::forks::ForkedPeers;
 use crate::lineage::LogPrefix;
 use crate::membership::Membership;
 use crate::message::{EntryChecksum, LogSegment};
@@ -73,7 +74,7 @@ pub struct ReplicaLog {
     unsaved_commit_duration: Duration,
     last_write: WriteSequence,
     clean_stop_epoch: Option<Epoch>,
-    forked_peers: Vec<WorkerId>,
+    forked_peers: ForkedPeers,
 }
 
 impl ReplicaLog {
@@ -141,11 +142,11 @@ impl ReplicaLog {
         self.hard_state
     }
 
-    pub fn forked_peers(&self) -> &[WorkerId] {
+    pub fn forked_peers(&self) -> &ForkedPeers {
         &self.forked_peers
     }
 
-    pub fn save_forked_peers(&mut self, peers: Vec<WorkerId>, context: &mut Context) {
+    pub fn save_forked_peers(&mut self, peers: ForkedPeers, context: &mut Context) {
         (self.forked_peers, context.worker.peers.is_stale) = (peers, true);
         self.save_metadata(context);
     }

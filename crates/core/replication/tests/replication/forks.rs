@@ -168,6 +168,25 @@ fn fork_ends_when_its_peer_runs_without_a_replica() {
     erase_side(&mut cluster, 3);
 }
 
+/// A restarted worker reports nothing until the control leader has contradicted its map again.
+#[test]
+fn fork_of_a_peer_without_a_replica_lasts_until_its_disk_is_replaced() {
+    let mut cluster = Cluster::with_one_shard(4);
+    for _ in 0..10 {
+        for worker in (0..3).map(get_worker_id) {
+            cluster.machines[3].process.as_mut().unwrap().replicator.report_fork(SHARD, worker);
+        }
+        cluster.run_for(milliseconds(100));
+    }
+    for restarted_workers in [3..4, 0..4] {
+        restarted_workers.clone().for_each(|worker| cluster.cut_power(worker));
+        restarted_workers.for_each(|worker| cluster.start_worker(worker));
+        cluster.assert_unavailable();
+        assert!((0..3).all(|worker| cluster.get_status(worker).forked_peers == [get_worker_id(3)]));
+    }
+    erase_side(&mut cluster, 3);
+}
+
 #[test]
 fn fork_is_found_after_both_logs_have_compacted_it_and_held_many_elections() {
     for election_counts in [[40, 0], [0, 40], [20, 20]] {
