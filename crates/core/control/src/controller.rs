@@ -211,8 +211,9 @@ impl Controller {
         is_adopted
     }
 
-    pub fn set_cluster_time(&mut self, unix_time_us: u64) {
+    pub fn set_cluster_time(&mut self, unix_time_us: u64, now: Timestamp) {
         self.cluster_time_us = unix_time_us;
+        self.operator_settings.compensate_clock_step(&mut self.map, unix_time_us, now);
     }
 
     /// Includes changes that have not committed yet.

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::time::Duration;
 
-use kenvat_protocol::NodeId;
 use kenvat_protocol::cluster::{ClusterMap, NodeRecord, NodeState};
 use kenvat_protocol::problem::format_duration;
+use kenvat_protocol::{NodeId, Timestamp};
 
 use crate::membership;
 
 const MAX_MAINTENANCE_DURATION: Duration = Duration::from_secs(7 * 86_400);
+/// A smaller change of the offset between the cluster time and the monotonic time counts as drift.
+const MIN_CLOCK_STEP_US: u64 = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Setting {
@@ -41,11 +43,19 @@ pub(crate) struct Settings {
     last_decided_version: u64,
     /// The cluster time at which the ends of the maintenances were last computed, or 0 if it is unknown.
     pub maintenance_time_us: u64,
+    /// The last known cluster time minus the monotonic time.
+    clock_offset_us: Option<i64>,
 }
 
 impl Settings {
     pub fn new(initial_version: u64) -> Self {
-        Self { decided_versions: BTreeMap::new(), initial_version, last_decided_version: 0, maintenance_time_us: 0 }
+        Self {
+            decided_versions: BTreeMap::new(),
+            initial_version,
+            last_decided_version: 0,
+            maintenance_time_us: 0,
+            clock_offset_us: None,
+        }
     }
 
     /// A request that changes nothing is a decision too, because it must overrule one that is still in flight.
@@ -101,7 +111,22 @@ impl Settings {
         self.change_nodes(map, nodes, Setting::Maintenance, sender_version, |record| record.maintenance_end_us = end_us)
     }
 
-    /// If the cluster time has gone back, the ends go back with it.
+    /// Moves the ends of the maintenances with a step of the cluster time in either direction, so that each keeps its duration.
+    pub fn compensate_clock_step(&mut self, map: &mut ClusterMap, cluster_time_us: u64, now: Timestamp) {
+        if cluster_time_us == 0 {
+            return;
+        }
+        let offset_us = cluster_time_us.wrapping_sub(now.0) as i64;
+        let step_us = offset_us.saturating_sub(self.clock_offset_us.replace(offset_us).unwrap_or(offset_us));
+        if step_us.unsigned_abs() >= MIN_CLOCK_STEP_US {
+            let ends_us = map.nodes.iter_mut().filter_map(|record| record.maintenance_end_us.as_mut());
+            for time_us in ends_us.chain([&mut self.maintenance_time_us]).filter(|time_us| **time_us != 0) {
+                *time_us = time_us.saturating_add_signed(step_us);
+            }
+        }
+    }
+
+    /// If the cluster time has gone back between two leaderships, the ends go back with it.
     pub fn end_expired_maintenance(&mut self, map: &mut ClusterMap, cluster_time_us: u64) {
         if cluster_time_us == 0 {
             return;

@@ -195,7 +195,7 @@ impl ControlLeader {
 
     /// Returns the next proposal, once the previous one has committed.
     pub fn poll_proposal(&mut self, Clock { now, unix_time_us }: Clock) -> Option<&ControlProposal> {
-        self.controller.set_cluster_time(unix_time_us);
+        self.controller.set_cluster_time(unix_time_us, now);
         if self.uncommitted.is_some() || now < self.next_proposal_at {
             return None;
         }

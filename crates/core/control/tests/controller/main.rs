@@ -201,7 +201,7 @@ impl TestCluster {
                 };
                 self.controller.handle_report(worker, &report, self.now);
             }
-            self.controller.set_cluster_time(self.now.0 + self.clock_lead_us);
+            self.controller.set_cluster_time(self.now.0 + self.clock_lead_us, self.now);
             let start = std::time::Instant::now();
             self.controller.handle_tick(self.now);
             self.longest_tick = self.longest_tick.max(start.elapsed());

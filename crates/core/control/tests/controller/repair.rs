@@ -93,6 +93,32 @@ fn maintenance_keeps_its_duration_when_the_clocks_are_set_back() {
 }
 
 #[test]
+fn maintenance_keeps_its_duration_when_a_clock_step_is_corrected() {
+    for (wrong_lead_days, is_leader_replaced) in [(0, false), (0, true), (2, false), (2, true)] {
+        let mut cluster = TestCluster::new(10, 1, 1);
+        cluster.clock_lead_us = DAY_US;
+        cluster.run_seconds(10);
+        let replica_count = cluster.count_replicas(NodeId(5));
+        cluster.set_maintenance(5, Some(100)).unwrap();
+        cluster.silent_nodes.insert(NodeId(5));
+        cluster.run_seconds(40);
+        let end_us = cluster.map.nodes[4].maintenance_end_us;
+        cluster.clock_lead_us = wrong_lead_days * DAY_US;
+        cluster.run_seconds(3);
+        if is_leader_replaced {
+            cluster.replace_controller();
+        }
+        cluster.run_seconds(3);
+        cluster.clock_lead_us = DAY_US;
+        cluster.run_seconds(49);
+        assert_eq!(cluster.map.nodes[4].maintenance_end_us, end_us, "wrong_lead_days is {wrong_lead_days}");
+        assert_eq!(cluster.count_replicas(NodeId(5)), replica_count);
+        cluster.run_seconds(30);
+        assert_eq!(cluster.count_replicas(NodeId(5)), 0);
+    }
+}
+
+#[test]
 fn maintenance_of_an_unknown_start_lasts_at_most_a_week() {
     let mut cluster = TestCluster::new(10, 1, 1);
     cluster.map.nodes[4].maintenance_end_us = Some(30 * DAY_US);
