@@ -66,7 +66,7 @@ pub struct ReplicaLog {
     applied_membership: Membership,
     /// The membership entries after `applied_index`, with their indexes.
     unapplied_memberships: Vec<(u64, Membership)>,
-    /// The outgoing electors of the memberships that this process has applied since the last that had reached its target.
+    /// The electors of the memberships that this process has applied since the last that had reached its target, inclusive.
     former_voters: Vec<WorkerId>,
     lineages: Lineages,
     /// Only the evidence uses it. It shows a fork although a restart has moved the applied index back.
@@ -178,7 +178,7 @@ impl ReplicaLog {
     fn apply_membership(&mut self, membership: Membership) {
         let previous = std::mem::replace(&mut self.applied_membership, membership);
         self.former_voters.retain(|&id| previous.electors().all(|elector| elector != id));
-        self.former_voters.extend(previous.electors().filter(|id| !previous.target.contains(id)));
+        self.former_voters.extend(previous.electors());
         if self.applied_membership.is_target_reached() {
             self.former_voters.clear();
         }

@@ -244,6 +244,25 @@ fn outgoing_voter_votes_again_after_a_restart_during_a_long_copy() {
 }
 
 #[test]
+fn voter_that_was_demoted_before_its_move_votes_again_during_a_long_copy() {
+    for (outgoing_worker, replicas) in [(2, [0, 1, 3]), (0, [1, 2, 3])] {
+        let mut cluster = Cluster::with_one_shard(4);
+        [3, outgoing_worker].into_iter().for_each(|index| cluster.kill_worker(index));
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.get_voters(1), replicas[..2]);
+        cluster.move_shard(SHARD, &replicas);
+        cluster.run_for(seconds(10));
+        cluster.start_worker(outgoing_worker);
+        cluster.run_for(seconds(15));
+        assert_eq!(cluster.get_voters(1), [0, 1, 2], "the outgoing replica does not vote");
+        cluster.kill_worker(1);
+        assert!(cluster.measure_stall(seconds(5)) < seconds(2));
+        [1, 3].into_iter().for_each(|index| cluster.start_worker(index));
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
 #[should_panic(expected = "the outgoing replica does not vote")]
 fn known_issue_outgoing_voter_votes_again_although_its_leader_has_restarted_too() {
     restart_outgoing_voter(|cluster, voters| {
