@@ -39,6 +39,8 @@ current figures.
 | [ledger-conversion](ledger-conversion.md) | How stored Wasm ledgers become native ones, and why the whole cluster stops for it |
 | [ledger-gate](ledger-gate.md) | How the native ledger is checked against a reference model and the Wasm ledger |
 | [large-ledgers](large-ledgers.md) | Large bundles, audits and millions of open offers |
+| [key-expiry](key-expiry.md) | Keyed calls that wait while keys expire |
+| [random-draws](random-draws.md) | What a failed turn does with its random bytes |
 
 ## Vats and accounts
 
@@ -61,6 +63,8 @@ current figures.
 | [work-and-pools](work-and-pools.md) | How kernel work is charged, and what a token shares with its account |
 | [scans-over-deleted-keys](scans-over-deleted-keys.md) | Why a queue does not scan its deleted keys |
 | [load-ranking](load-ranking.md) | Finding the busiest vats and accounts |
+| [wallet-changes](wallet-changes.md) | How a wallet changes |
+| [usage-counters](usage-counters.md) | Usage counters and the log of events |
 
 ## Messages and overload
 
@@ -74,6 +78,7 @@ current figures.
 | [cost-limiter](cost-limiter.md) | One cost unit, credit for clients' calls, reservations and one pool |
 | [reopening-channels](reopening-channels.md) | How an operator resumed a stopped channel in 0.3.0, and what happens to a payout without a hold |
 | [salvage](salvage.md) | Why a recovery from lost disks makes a new cluster, and reads stopped directories |
+| [measured-slices](measured-slices.md) | Why slices end by measured time |
 
 ## Storage
 
@@ -127,6 +132,7 @@ current figures.
 | [session-epochs](session-epochs.md) | The shard orders the takeovers of a session |
 | [python-client](python-client.md) | One Python client for asyncio and blocking code |
 | [session-placement](session-placement.md) | The short path for an ordinary account |
+| [feed-starts](feed-starts.md) | Where a reader starts in a shard that does not answer |
 
 ## Speed
 
@@ -150,6 +156,7 @@ current figures.
 | [allocator](allocator.md) | The allocator and huge pages |
 | [first-test-build](first-test-build.md) | How long a new project's first `cargo test` takes |
 | [load-generator](load-generator.md) | How the benchmark creates load |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.5.0 cost the main job |
 
 ## Verification
 
