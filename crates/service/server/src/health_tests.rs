@@ -164,7 +164,8 @@ fn names_all_replicas_on_one_side_of_a_fork_whose_other_side_has_no_replica() {
 
 #[test]
 fn exclusion_that_ends_by_itself_needs_no_operator() {
-    let (map, mut statuses) = create_cluster(&[ReplicaRole::Leader, ReplicaRole::Follower, ReplicaRole::Follower]);
+    let (mut map, mut statuses) = create_cluster(&[ReplicaRole::Leader, ReplicaRole::Follower, ReplicaRole::Follower]);
+    map.formats.active = kenvat_protocol::versions::RELEASE_VERSIONS.newest;
     statuses[2].leader_exclusion = Some(kenvat_protocol::leadership::LeaderExclusion::RepeatedOutages);
     let health = diagnose_cluster(&map, &statuses);
     let [problem] = &health.problems[..] else { panic!("{:?}", health.problems) };
