@@ -10,7 +10,7 @@ use kenvat_protocol::{OverloadCause, Status};
 use kenvat_shard_state::Refusal;
 
 use super::{IS_COVERED, IS_GUARDED, Lane, Step, Steps};
-use crate::ids::PurseKey;
+use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject};
 use crate::lanes::Slot;
 use crate::messages::StepResult;
 use crate::operation::Operation;
@@ -18,10 +18,10 @@ use crate::operation::Operation;
 /// A payout ends the guard of each step of its purse, so a further one fails at once.
 const MAX_GUARDED_STEP_COUNT: usize = 2048;
 
-/// Iterates over each item of `amount`, or `None` for its units, with their number.
+/// Iterates over each item of `amount`, and `None` for all of its units or items, with their number.
 fn iterate_parts(amount: &Amount) -> impl Iterator<Item = (Option<u64>, u128)> {
-    let units = if let &Amount::Units(count @ 1..) = amount { Some((None, count.into())) } else { None };
-    amount.items().iter().map(|&item| (Some(item), 1)).chain(units)
+    let total = (amount.count() > 0).then(|| (None, amount.count().into()));
+    amount.items().iter().map(|&item| (Some(item), 1)).chain(total)
 }
 
 impl Step {
@@ -58,6 +58,7 @@ impl Steps {
 
 impl Operation<'_> {
     /// Returns whether the step is a debit whose purse has its amount, and with `includes_others` also the other counted ones.
+    /// The limit of its spending facet must cover the same, because a settlement's change restores it.
     fn is_covered(&mut self, slot: Slot, includes_others: bool) -> Result<bool, StateError> {
         let (steps, store) = (&self.service.steps, &mut self.service.store);
         let Some((purse, amount)) = steps.get_step(slot).get_debit() else { return Ok(false) };
@@ -66,7 +67,14 @@ impl Operation<'_> {
             true => steps.debit_totals.get(&(purse, item)).copied().unwrap_or(count),
             false => count,
         };
-        Ok(iterate_parts(amount).map(get_total).all(|total| total <= row.unit_balance.unwrap_or(1).into())
+        if let LedgerObject::Purse(PurseObject { key, facet: Facet::Spending, .. }) = steps.get_step(slot).call.target {
+            let limit = store.find_spending_facet(key, self.host)?.map_or(0, |facet| facet.remaining_count);
+            if get_total((None, amount.count().into())) > limit.into() {
+                return Ok(false);
+            }
+        }
+        let get_balance = |item: Option<u64>| item.map_or(row.unit_balance.unwrap_or(u64::MAX), |_| 1);
+        Ok(iterate_parts(amount).all(|part| get_total(part) <= get_balance(part.0).into())
             && (row.unit_balance.is_some() || store.check_debit(purse.into(), amount, self.host).is_ok()))
     }
 

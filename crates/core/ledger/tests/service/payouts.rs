@@ -384,6 +384,22 @@ fn local_debits_that_await_verdicts_defer_an_offer_only_if_their_purse_does_not_
 }
 
 #[test]
+fn debits_through_a_spending_facet_are_covered_only_within_its_limit() {
+    for (amounts, expected_count) in [([4, 6], 1), ([4, 7], 0)] {
+        let mut cluster = Cluster::new();
+        let mints = [true, false].map(|has_policy| cluster.create_ledger(has_policy));
+        let [purse, source] = mints.each_ref().map(|mint| cluster.open_purse(mint, 1, 100));
+        let facet = cluster.call(&purse, "create_spending_facet", &(10,), &[]).get_reference();
+        for amount in amounts {
+            cluster.start_offer(get_caller(1), &facet, amount, &source, amount);
+        }
+        cluster.start_offer(get_caller(1), &source, 1, &purse, 10);
+        cluster.run_until_idle();
+        assert_eq!(cluster.offers.len(), expected_count);
+    }
+}
+
+#[test]
 fn guarded_debits_count_the_covered_ones_before_them() {
     // The second number of transfers exceeds the limit of guarded steps.
     for (shard, count) in [(1, 1), (2, 1), (2, 2100)] {
