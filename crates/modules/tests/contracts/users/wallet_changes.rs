@@ -401,3 +401,29 @@ fn keys_from_before_the_finalization_survive_for_each_name_of_a_purse() -> Resul
     }
     Ok(())
 }
+
+#[test]
+fn repeat_after_a_replacement_gets_the_success_of_one_name_and_not_the_failure_of_another() -> Result {
+    for [small_name, large_name] in [["games", "groceries"], ["groceries", "games"]] {
+        let mut market =
+            Market::new(HarnessOptions { format_version: FORMAT_VERSION_5 - 1, ..HarnessOptions::default() });
+        let ledger = market.open_ledger(UNITS);
+        let (purse, till) = (open_purse_on(&mut market, ledger, REMOTE_SHARD), market.open_purse(ledger, 0));
+        let mut options = create_options("a", purse, None, None);
+        for (name, limit) in [(small_name, 1), (large_name, 50)] {
+            options.purses.insert(name.into(), Allowance { purse, limit: Some(limit), period_us: None });
+        }
+        let pay = |market: &mut Market, wallet, name: &str| {
+            let facet = market.query::<WalletContents>(wallet, "get_contents").purses[name].spending;
+            market.call::<()>(facet, "transfer", &(till, 5, (), "order"))
+        };
+        let wallet = replace_wallet(&mut market, options.clone())?;
+        assert!(pay(&mut market, wallet, small_name).is_err());
+        pay(&mut market, wallet, large_name)?;
+        market.cluster().set_format_version(FORMAT_VERSION_5);
+        let wallet = replace_wallet(&mut market, options)?;
+        pay(&mut market, wallet, large_name)?;
+        market.assert_balance(till, 5);
+    }
+    Ok(())
+}

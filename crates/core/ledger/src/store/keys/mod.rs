@@ -193,6 +193,7 @@ impl Store {
     }
 
     /// As [`Self::locate_key`]. A key keeps the id of an earlier scope while it has a record there, or `is_reserved`.
+    /// A stored failure counts only if no other scope has the key.
     pub fn locate_reserved_key(
         &mut self,
         (scope, account): (PurseKey, AccountId),
@@ -206,12 +207,22 @@ impl Store {
             let [record_id, checksum] = secret.hash_value(&(account.0, scope_id, text));
             KeyId::new(scope.vat, record_id, checksum)
         };
-        for earlier_id in earlier_ids.into_iter().map(create_id) {
-            if is_reserved(earlier_id) || host.read_value(earlier_id.get_record_key())?.is_some() {
-                return Ok(earlier_id);
+        let current_id = create_id(id);
+        if earlier_ids.is_empty() {
+            return Ok(current_id);
+        }
+        let mut failed_id = None;
+        for key_id in earlier_ids.into_iter().map(create_id).chain([current_id]) {
+            if is_reserved(key_id) {
+                return Ok(key_id);
+            }
+            let Some(value) = host.read_value(key_id.get_record_key())? else { continue };
+            match KeyRecord::decode(&value)?.state {
+                KeyState::Finished(KeyedResult::Error(..)) => failed_id = failed_id.or(Some(key_id)),
+                _ => return Ok(key_id),
             }
         }
-        Ok(create_id(id))
+        Ok(failed_id.unwrap_or(current_id))
     }
 
     pub fn find_key(&mut self, id: KeyId, host: &mut dyn Host) -> Result<Option<KeyRecord>, StateError> {
