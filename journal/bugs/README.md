@@ -27,6 +27,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [audit-never-ends](audit-never-ends.md) | An audit did not end during an outage, once 256 calls waited |
 | [audit-omits-unregistered-ledger](audit-omits-unregistered-ledger.md) | After a loss on shard 1, `audit` omitted ledgers and reported success |
 | [audit-scan-is-uncharged](audit-scan-is-uncharged.md) | No account pays for the scan of an audit |
+| [audit-time-is-quadratic](audit-time-is-quadratic.md) | `kenvat audit` takes time in proportion to the square of the ledger count |
 | [audit-trusts-imitation-ledger](audit-trusts-imitation-ledger.md) | `kenvat audit` believed an imitation ledger |
 | [auditor-of-first-release](auditor-of-first-release.md) | `revoke_mint` left an auditor facet of 0.1.0 valid |
 | [backlog-read-is-quadratic](backlog-read-is-quadratic.md) | Reading a backlog of replies after a restart took quadratic time |
@@ -38,6 +39,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [bench-reuse-false-violations](bench-reuse-false-violations.md) | The benchmark reported violations on a reused deployment |
 | [blocked-contracts-hide-ledger](blocked-contracts-hide-ledger.md) | Blocked contracts hid a blocked ledger |
 | [both-lost-directories-return](both-lost-directories-return.md) | Two lost directories that return without the survivor serve their old state |
+| [burst-outlasts-its-end](burst-outlasts-its-end.md) | A burst's refusals outlast it |
 | [busy-contract-suspended-by-restarts](busy-contract-suspended-by-restarts.md) | Restarts of a node suspended an honest busy contract |
 | [busy-sessions-expire](busy-sessions-expire.md) | Busy and waiting sessions expired as idle |
 | [cached-confirmed-reply](cached-confirmed-reply.md) | A node returned a reply that was confirmed through another node |
@@ -63,6 +65,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [cleanup-exceeds-syscall-fuel](cleanup-exceeds-syscall-fuel.md) | A task with 2,500 replies or 55,000 references could not be dropped |
 | [client-as-policy](client-as-policy.md) | A client's object as policy approved everything |
 | [clock-jump-forgets-keys](clock-jump-forgets-keys.md) | A step of the clocks erased idempotency keys and journal entries |
+| [clock-step-ends-maintenance](clock-step-ends-maintenance.md) | Clocks that were briefly behind ended a maintenance |
 | [clock-tie-at-start](clock-tie-at-start.md) | Two starting nodes with disagreeing clocks waited although other machines ran |
 | [cloned-node-both-exit](cloned-node-both-exit.md) | Two clones of a node both exited |
 | [cloning-destructor-fails-upgrade](cloning-destructor-fails-upgrade.md) | A destructor that cloned a reference failed every upgrade with `drop_tasks` |
@@ -87,6 +90,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [converted-key-survives-revocation](converted-key-survives-revocation.md) | A converted key returned a thief's purse after a revocation |
 | [converted-offer-of-ended-session](converted-offer-of-ended-session.md) | An offer to a session that ended under 0.1.0 was never refunded |
 | [corrected-map-hides-a-rollback](corrected-map-hides-a-rollback.md) | The correction of a map hides a rollback |
+| [covered-debit-ignores-facet-limit](covered-debit-ignores-facet-limit.md) | A waiting transfer spent a facet's limit that its caller's later offer had restored |
 | [crash-during-era-start](crash-during-era-start.md) | A crash at the start of an era discarded two intact replicas |
 | [create-backup-behind-balancer](create-backup-behind-balancer.md) | Behind a load balancer, `createBackup` started several jobs |
 | [create-backup-reads-stale-failure](create-backup-reads-stale-failure.md) | A repeated `createBackup` reported the failure of an earlier job |
@@ -124,6 +128,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |
 | [ended-leadership-keeps-memory-charges](ended-leadership-keeps-memory-charges.md) | The vats of an ended leadership still counted as their owners' memory |
 | [ended-sessions-share-group](ended-sessions-share-group.md) | Offers of two ended sessions formed one group |
+| [engine-1-upgrade-changes-bigint](engine-1-upgrade-changes-bigint.md) | An upgrade from script engine 1 changed the form of a value under a union |
 | [era-discards-briefly-paused-voter](era-discards-briefly-paused-voter.md) | The start of an era discarded a voter that had paused briefly |
 | [era-raises-storage-fault](era-raises-storage-fault.md) | A node that missed the start of an era reported a storage fault |
 | [era-reused](era-reused.md) | A repeated recovery reused its era |
@@ -156,6 +161,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [feed-names-unpaid-purse](feed-names-unpaid-purse.md) | The feed names a closed purse for a payout that went to a new one |
 | [feed-stalls-on-slow-link](feed-stalls-on-slow-link.md) | An export over a slow link requested its pages again and again |
 | [fenced-reply-hangs](fenced-reply-hangs.md) | `getReply` hung for a number that an earlier resume had skipped |
+| [fixed-limit-gives-invalid-argument](fixed-limit-gives-invalid-argument.md) | Three fixed limits gave `InvalidArgument` |
 | [floods-shrink-honest-share](floods-shrink-honest-share.md) | Floods shrank the share of a busy honest account |
 | [flush-skips-numbered-commands](flush-skips-numbered-commands.md) | `flush` did not wait for numbered commands |
 | [fork-stop-lapses](fork-stop-lapses.md) | The stop at two histories ended when one side paused |
@@ -244,6 +250,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [lost-object-id-recurs](lost-object-id-recurs.md) | A reference to a contract's lost object reached a new one |
 | [lost-pipelined-command](lost-pipelined-command.md) | The TypeScript client did not repeat a lost command while events arrived |
 | [lost-placement-stops-shards](lost-placement-stops-shards.md) | A returning directory kept lost placements, and its shards elected no leader |
+| [map-fork-lapses-at-restart](map-fork-lapses-at-restart.md) | The stop at a rolled-back move ended when its witness restarted |
 | [map-save-blocks-shutdown](map-save-blocks-shutdown.md) | A node that saved its cluster map to a stalled disk ignored `SIGTERM` |
 | [mass-expiry-of-many-accounts](mass-expiry-of-many-accounts.md) | Expiries of many accounts flooded a ledger |
 | [mass-receipts-are-late](mass-receipts-are-late.md) | Receipts of expired offers were late under lasting overload |
@@ -264,6 +271,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [old-map-omits-added-shards](old-map-omits-added-shards.md) | A shard with an old cluster map omitted an account's vats on added shards |
 | [old-snapshot-hides-salvage-loss](old-snapshot-hides-salvage-loss.md) | An old disk snapshot suppressed the salvage's warning of lost turns |
 | [old-token-outlives-expiry](old-token-outlives-expiry.md) | A token from before 0.4.0 stays listed after its expiry |
+| [old-wallet-repeat-gets-other-error](old-wallet-repeat-gets-other-error.md) | The repeat of a successful payment got another name's failure |
 | [old-wallet-with-two-limits-pays-twice](old-wallet-with-two-limits-pays-twice.md) | Replacing a wallet of version 0.4.0 that has one purse under two names pays twice |
 | [one-way-built-in-call-not-reported](one-way-built-in-call-not-reported.md) | A one-way call of a built-in method failed without a report |
 | [one-way-call-to-session-dropped](one-way-call-to-session-dropped.md) | A full session dropped accepted one-way calls |
@@ -371,6 +379,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [retained-pages-fill-session](retained-pages-fill-session.md) | The pages of iterators filled a session that retains replies |
 | [returned-facet-outlives-expiry](returned-facet-outlives-expiry.md) | A returned facet outlives the expiry of its source |
 | [returning-disk-replaces-later-turns](returning-disk-replaces-later-turns.md) | A returning directory erased the turns that followed an accepted loss |
+| [returning-voter-loops](returning-voter-loops.md) | A returning replica that could not vote changed the membership at every commit |
 | [reuploaded-module-lost](reuploaded-module-lost.md) | A repeated upload lost its module, and its spawn stopped the shard |
 | [reused-names](reused-names.md) | Two commands assumed that a name keeps its vat |
 | [reused-sequence-drops-new-offer](reused-sequence-drops-new-offer.md) | After an accepted loss, a new message was dropped as a duplicate |
@@ -414,6 +423,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [save-reference-order](save-reference-order.md) | `--save` named references in another order than it printed them |
 | [scans-pass-deleted-keys](scans-pass-deleted-keys.md) | Every scan passes the same deleted keys again |
 | [script-calls-hang](script-calls-hang.md) | Calls of TypeScript contracts were never answered |
+| [script-misses-offer-closure](script-misses-offer-closure.md) | A TypeScript agent missed closures if its hook declared only a part of the data |
 | [script-state-is-not-carried](script-state-is-not-carried.md) | An upgrade changed or refused the state of a TypeScript contract |
 | [script-upgrade-drops-task](script-upgrade-drops-task.md) | An upgrade dropped a suspended one-way method of a TypeScript contract |
 | [script-values-change](script-values-change.md) | Values changed on their way into or out of a TypeScript contract |
@@ -456,6 +466,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [stalled-disk-reported-healthy](stalled-disk-reported-healthy.md) | A follower whose disk hung was reported as healthy |
 | [stalled-leader-starts-era](stalled-leader-starts-era.md) | A leader whose disk stalled at the start of an era left its shard without a leader |
 | [standby-loses-quotas](standby-loses-quotas.md) | A leader that adopted a standby forgot an account's quotas |
+| [standing-offer-in-busy-vat](standing-offer-in-busy-vat.md) | A standing offer did not open while buyers' offers waited in the inbox |
 | [standing-offer-keeps-stock](standing-offer-keeps-stock.md) | A standing offer failed with a spending facet, and kept the stock |
 | [start-function-in-heap-comparison](start-function-in-heap-comparison.md) | A random test compared a start function's scratch memory |
 | [statement-json-controls](statement-json-controls.md) | JSON statements printed a payer's control characters |
@@ -482,6 +493,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [suspension-holds-drained-calls](suspension-holds-drained-calls.md) | A suspension left the calls of a drain unanswered |
 | [suspension-waits-for-one-shard](suspension-waits-for-one-shard.md) | One unavailable shard prevented every suspension of an account |
 | [tail-start-is-not-saved](tail-start-is-not-saved.md) | A sender that restarted before its first delivery skipped settlements |
+| [timeout-discards-receipt](timeout-discards-receipt.md) | `withTimeout` in a contract discards the call's reply |
 | [token-fills-escrow-quota](token-fills-escrow-quota.md) | A token could use its account's whole quota in an escrow |
 | [token-fills-ledger-bytes](token-fills-ledger-bytes.md) | A token could use its account's whole `max_shard_ledger_bytes` |
 | [token-fills-purse-quota](token-fills-purse-quota.md) | A token could use its account's whole `max_purses` |
@@ -520,6 +532,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [upgrade-misses-old-tasks](upgrade-misses-old-tasks.md) | An upgrade can miss a task of the first SDK |
 | [upgrade-module-memory](upgrade-module-memory.md) | The new modules of upgrades were outside the memory budget |
 | [upgrade-reorders-queued-deposit](upgrade-reorders-queued-deposit.md) | The upgrade from 0.2.0 reordered a waiting deposit |
+| [upgrade-splits-open-group](upgrade-splits-open-group.md) | The upgrade of an agent from SDK 0.4.0 split a token's incomplete group |
 | [upgrades-reordered](upgrades-reordered.md) | Two pipelined upgrades took effect in reverse order |
 | [upload-aborted-by-next-call](upload-aborted-by-next-call.md) | A queued call kept aborting a slow TypeScript upload |
 | [urgent-cancel-refused-in-backlog](urgent-cancel-refused-in-backlog.md) | A backlog refused urgent cancels |
