@@ -125,6 +125,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [dropped-tasks-invalidate-references](dropped-tasks-invalidate-references.md) | An upgrade that dropped 64 or more tasks left references invalid |
 | [early-debits-block-purses](early-debits-block-purses.md) | Early debits deadlocked, or blocked a purse for another shard's outage |
 | [early-deletion-waits-for-outage](early-deletion-waits-for-outage.md) | A `delete_wallet` that closely follows a waiting change revokes nothing during the outage |
+| [early-demoted-voter-never-returns](early-demoted-voter-never-returns.md) | A node that was down before its move began never voted again |
 | [empty-shard-blocks-data-loss](empty-shard-blocks-data-loss.md) | One shard without data made `accept-data-loss` refuse all others |
 | [ended-leadership-keeps-memory-charges](ended-leadership-keeps-memory-charges.md) | The vats of an ended leadership still counted as their owners' memory |
 | [ended-sessions-share-group](ended-sessions-share-group.md) | Offers of two ended sessions formed one group |
@@ -277,6 +278,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [one-way-call-to-session-dropped](one-way-call-to-session-dropped.md) | A full session dropped accepted one-way calls |
 | [one-way-refusal-not-reported](one-way-refusal-not-reported.md) | One-way calls that a contract refused were not reported |
 | [one-way-veto-not-reported](one-way-veto-not-reported.md) | A ledger did not report a one-way call that failed after it had waited |
+| [open-session-hangs-tests](open-session-hangs-tests.md) | An open session kept the storefront's tests from ending |
 | [operator-queries-skip-output-gate](operator-queries-skip-output-gate.md) | An operator's query of a kernel revealed uncommitted state |
 | [order-book-crossed-after-cancel](order-book-crossed-after-cancel.md) | The example order book stayed crossed after a cancel had beaten a settlement |
 | [order-book-missed-match](order-book-missed-match.md) | One small order kept equal orders from matching |

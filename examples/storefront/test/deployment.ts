@@ -11,7 +11,7 @@ import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-import { Administration, Client, Home } from "kenvat-client";
+import { Administration, Client, Home, type Session, type Transport } from "kenvat-client";
 
 export const STAFF_SECRET = "staff secret of the test";
 const BINARY = process.env.KENVAT_BINARY ?? assert.fail("set KENVAT_BINARY to the absolute path of kenvat");
@@ -30,6 +30,7 @@ export async function killProcess(child: ChildProcess, signal: NodeJS.Signals): 
 export class Deployment {
   readonly #children: ChildProcess[] = [];
   readonly #environment: NodeJS.ProcessEnv;
+  readonly #sessions: Session[] = [];
   #cluster?: ChildProcess;
   nodeProcessIds: number[] = [];
 
@@ -43,6 +44,7 @@ export class Deployment {
   static async start(context: TestContext): Promise<Deployment> {
     const deployment = new Deployment(await mkdtemp(path.join(tmpdir(), "kenvat-storefront-")));
     context.after(async () => {
+      await deployment.#closeSessions();
       for (const child of deployment.#children.reverse()) await killProcess(child, "SIGTERM");
       await rm(deployment.directory, { recursive: true });
     });
@@ -53,6 +55,7 @@ export class Deployment {
 
   /** Replaces the running cluster, if there is one. */
   async startCluster(...options: string[]): Promise<void> {
+    await this.#closeSessions();
     if (this.#cluster) await killProcess(this.#cluster, "SIGTERM");
     type Summary = { nodes: { url: string; process_id: number }[]; profile: string; admin_profile: string };
     const [cluster, summary] = await this.#startProcess<Summary>(BINARY, ["dev", "--port=0", "--json", ...options]);
@@ -83,13 +86,21 @@ export class Deployment {
   /** Opens sessions as the shop and as the cluster's operator. */
   async openSessions(): Promise<{ home: Home; administration: Administration }> {
     const { KENVAT_TOKEN, KENVAT_ADMIN_TOKEN } = this.#environment;
-    const openRoot = async (token = "") => (await new Client({ urls: this.urls }).openSession(token)).root;
+    const openRoot = async (token = "") => (await this.openSession(token)).root;
     const [home, administration] = await Promise.all([openRoot(KENVAT_TOKEN), openRoot(KENVAT_ADMIN_TOKEN)]);
     return { home: new Home(home), administration: new Administration(administration) };
   }
 
-  get urls(): string[] {
-    return this.#environment.KENVAT_URLS!.split(",");
+  /** Opens a session that is closed before the cluster stops. */
+  async openSession(token: string, transport?: Transport): Promise<Session> {
+    const session = await new Client({ urls: this.#environment.KENVAT_URLS!.split(","), transport }).openSession(token);
+    this.#sessions.push(session);
+    return session;
+  }
+
+  /** An open session repeats an unadmitted command, such as a release, without limit, and so keeps the test's process alive. */
+  async #closeSessions(): Promise<void> {
+    await Promise.allSettled(this.#sessions.splice(0).map((session) => session.close()));
   }
 
   set token(token: string) {

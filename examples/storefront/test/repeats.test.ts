@@ -4,7 +4,7 @@ import { tmpdir } from "node:os";
 import path from "node:path";
 import { type TestContext, test } from "node:test";
 
-import { Auditor, Client, Home, type Transport, createNodeTransport } from "kenvat-client";
+import { Auditor, Home, type Transport, createNodeTransport } from "kenvat-client";
 
 import { CREDIT_MINT, RequestScope, SALE, getTicketPurseName, getWalletName } from "../src/names.js";
 import * as shop from "../src/shop.js";
@@ -16,9 +16,8 @@ const TEST_OPTIONS = { timeout: 300_000 };
 test("close-sale ends the sale that concurrent open commands have left", TEST_OPTIONS, async (context) => {
   const deployment = await Deployment.start(context);
   const { administration } = await deployment.openSessions();
-  const client = new Client({ urls: deployment.urls });
   const token = await administration.createAccount("shop");
-  const home = new Home((await client.openSession(token)).root);
+  const home = new Home((await deployment.openSession(token)).root);
   await Promise.all([1, 2, 3].map(() => RequestScope.run(home, staff.openShop)));
   const [sale, control] = await Promise.all([home.getReference("sale"), home.getReference("sale.control")]);
   assert.equal(BigInt((await control.call<{ vat: number }>("describe")).vat), sale.vat);
@@ -37,7 +36,7 @@ async function createShop(context: TestContext) {
   const transport: Transport = (url, request) =>
     send(url, { ...request, body: request.body?.replace(/"(?=(payment|gift|order)\/)/g, `"${keyPrefix}`) });
   const token = await (await deployment.openSessions()).administration.createAccount("shop");
-  const home = new Home((await new Client({ urls: deployment.urls, transport }).openSession(token)).root);
+  const home = new Home((await deployment.openSession(token, transport)).root);
   const scope = new RequestScope(home);
   await staff.openShop(scope);
   for (const user of ["alice", "bob"]) await shop.createUser(scope, user);

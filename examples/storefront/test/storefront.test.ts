@@ -3,7 +3,7 @@ import path from "node:path";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { Client, Mint, Purse, Wallet } from "kenvat-client";
+import { Mint, Purse, Wallet } from "kenvat-client";
 
 import { CREDIT_MINT, RequestScope, getWalletName } from "../src/names.js";
 import { replaceMint, replaceWallet } from "../src/staff.js";
@@ -178,7 +178,7 @@ test("a device buys with a login, which replace-wallet ends", TEST_OPTIONS, asyn
   const { deployment, backend, token } = await startShop(context);
   const logIn = async () => {
     const [, login] = await backend.sendRequest<{ token: string }>("POST /alice/logins", undefined, token);
-    const session = await new Client({ urls: deployment.urls }).openSession(login.token);
+    const session = await deployment.openSession(login.token);
     return new Wallet(session.root).getContents<{ credits: bigint; tickets: bigint[] }>();
   };
   const [{ purses, references }] = await Promise.all([logIn(), logIn()]);
