@@ -36,11 +36,32 @@ an offer of another hidden from the operator, and other callers' offers behind i
 A transfer whose credit has left is decided, so a payment *to* an unavailable shard defers nothing. Nor does a waiting debit on the entry's own shard that its purse covers. Without that
 exception, a trader with a tenth of its offers in a ledger with a policy had nearly all deferred, and `backlog_of_a_hot_agent_drains_after_a_failover` failed.
 
-**Cost.** An offer opens up to two commits later if its caller has a call in progress on another purse. While a caller has a read or a debit of a purse *on* an unavailable shard, its later
-offers are funded but do not open, because nothing can be guarded there. That is open (case `outage_stops_unrelated_offers`,
-test `known_issue_read_of_an_unavailable_purse_delays_no_offer_between_other_purses`): the entry cannot withdraw a call that it has sent, and opening the offer anyway restores the wrong answer.
-Before format version 5 there are no guards, and only the calls of the destination defer. A trader whose purses are on its own shard and cover its offers has none deferred.
+**Cost.** An offer opens up to two commits later if its caller has a call in progress on another purse. Before format version 5 there are no guards, and only the calls of the destination defer. A trader whose purses are on its own shard and cover its offers has none deferred.
 
 **Tests.** `pipelined_calls_see_no_payout_of_a_later_offer`, `uncovered_offer_fails_before_the_payout_of_a_later_offer`,
 `offer_behind_a_waiting_call_is_funded_and_opens_after_a_second`, `pipelined_calls_see_no_payout_of_an_open_offer_that_a_later_one_settles`,
 `payout_that_overtakes_slow_verdicts_fails_only_the_calls_whose_answers_it_would_change`.
+
+## Calls on an unavailable shard
+
+**Found by** an independent test of that fix (case `outage_stops_unrelated_offers`). No release has it.
+
+**Symptom.** While a caller had a read or a debit of a purse on an unavailable shard, its later offers in all ledgers were funded but did not open.
+
+**Cause.** The offer waited for that shard to confirm the guard. The entry cannot withdraw a call that it has sent, and when the shard returns, the escrow's
+payout can arrive before the call, because they are in different channels.
+
+| Option | Judgment |
+|---|---|
+| The entry relays the payout | Each offer must name its entry, a settlement can have several, and the fills and refunds of one hold lose their order. |
+| The purse's shard holds back the escrow's messages until the entry's have arrived | An outage of the entry then stops all payouts of that escrow. |
+| Each call carries its time, and fails if it is late and the shard has had a payout | Every remote call pays for it, and nearly all that wait out an outage fail. |
+| **A fence in the escrow's channel** | Chosen. The escrow's shard sends it before the offer opens, so it precedes the payout. Its receiver sums up the later payouts, and guards the caller's earlier calls as they arrive. Nothing waits. |
+
+A fence also covers the calls that the entry holds, such as those of a spending facet whose purse it does not know yet. So no offer waits longer than 1 s for
+another purse's call, and the next ones do not wait for that call at all.
+
+**Cost.** A payout and a step each test whether the shard has a fence. The sums are not stored: if the shard fails over again within the round trip for which a fence
+usually lasts, and has had any payout, the fenced calls get `Overloaded`. The deferral of up to two commits for remote purses is unchanged, because a fence takes more messages than it.
+
+**Tests.** `calls_of_an_unavailable_purse_delay_no_offer_between_other_purses`, and `calls_that_await_an_outage_see_no_payout_of_a_later_offer`, which fails without the fences.

@@ -22,6 +22,7 @@ mod encoding;
 mod entry;
 pub mod escrow_messages;
 mod expiring_facets;
+mod fences;
 mod footprint;
 pub mod ids;
 pub mod journal;
@@ -60,6 +61,7 @@ pub use self::accounts::PursePosition;
 use self::audit::Audit;
 use self::call_times::ReportedTimes;
 use self::entry::Entry;
+use self::fences::Fences;
 use self::journal::{CongestedFlows, Journals};
 use self::messages::PeerMessage;
 use self::methods::AnsweredKeys;
@@ -92,6 +94,7 @@ pub struct LedgerService {
     store: Store,
     entry: Entry,
     steps: Steps,
+    fences: Fences,
     backlog: Backlog,
     /// What woken calls and steps have used since [`Self::pop_woken_fuel`] was last called.
     woken_fuel: Vec<(AccountId, u64)>,
@@ -134,6 +137,7 @@ impl LedgerService {
             entry,
             queries: Queries::open(&steps),
             steps,
+            fences: Fences::open(state)?,
             backlog: Backlog::default(),
             woken_fuel: Vec::new(),
             outbox: Outbox::open(state)?,
@@ -205,6 +209,7 @@ impl LedgerService {
             has_ready_work.then_some(0),
             self.entry.next_deadline_us(),
             self.steps.next_deadline_us(),
+            self.fences.next_deadline_us(),
             self.outbox.next_deadline_us(),
             self.verdicts.next_deadline_us(),
             self.backlog.next_deadline_us(),
@@ -235,6 +240,11 @@ impl LedgerService {
     /// Returns the number of calls that wait or have a reservation at this shard's purses.
     pub fn step_count(&self) -> usize {
         self.steps.step_count()
+    }
+
+    /// Returns the number of callers for which this shard has a fence against payouts.
+    pub fn fence_count(&self) -> usize {
+        self.fences.len()
     }
 
     /// Iterates over the ledger and the number of units or items of each transfer that has left a purse of this shard, and has not

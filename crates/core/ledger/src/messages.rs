@@ -15,6 +15,7 @@ use crate::call_times::CallTime;
 use crate::conversion::ConversionMessage;
 use crate::destination_check::CheckRequest;
 use crate::encoding::{EncodedRefusal, build_payload};
+use crate::fences::FenceMessage;
 use crate::ids::{Epoch, LedgerObject, PurseKey, get_service_vat};
 use crate::journal::JournalMessage;
 use crate::queries::QueryMessage;
@@ -87,6 +88,8 @@ pub enum PeerMessage {
     MintChecked(StepId, VatId, u64),
     /// From a call's entry, behind the [`StepRequest::Finish`] of a failed credit. The answer is [`StepResult::Ended`].
     ConfirmReturn(u64),
+    /// With a caller, and the number before which its calls are meant.
+    Fence((VatId, u64), FenceMessage),
 
     /// From an escrow. It has [its own encoding](crate::settlement::Apply::encode). `serde` can skip only the last variant.
     #[serde(skip)]

@@ -197,6 +197,7 @@ impl<'a> Operation<'a> {
             PeerMessage::ConfirmReturn(number) => {
                 self.send_peer(origin, account, PeerMessage::Result(number, StepResult::Ended))
             }
+            PeerMessage::Fence(calls, message) => self.handle_fence_message(origin, account, calls, message),
             PeerMessage::Audit(message) => self.handle_audit_message(origin, message)?,
             PeerMessage::Revoked(revocation) => self.handle_revoked_destination(revocation),
             PeerMessage::Registration(message) => self.handle_registration_message(origin, account, message)?,
@@ -323,6 +324,7 @@ impl<'a> Operation<'a> {
         self.run_journal_timers()?;
         self.expire_queries(self.fuel_used + share_fuel)?;
         self.expire_verdicts(self.fuel_used + share_fuel)?;
+        self.poll_fences(self.fuel_used + share_fuel);
         self.drain_outbox(self.fuel_used + share_fuel);
         self.service.steps.wake_due_steps(self.host.get_steady_time_us());
         self.run_entry_timers(self.fuel_used + share_fuel);

@@ -117,7 +117,7 @@ impl Operation<'_> {
                     self.record_release(&hold, details)?;
                 }
                 if let Some(receipt) = receipt.as_ref().filter(|receipt| !receipt.change.is_empty()) {
-                    self.fail_guarded_steps(hold.key.purse)?;
+                    self.fail_guarded_steps(hold.key.purse, &receipt.change)?;
                     self.return_to_source(&hold, EntryKind::Change, &receipt.change, details)?;
                 }
                 self.start_settling(hold, settlement, *awaits_payee, receipt.as_deref().cloned())?;
@@ -199,7 +199,7 @@ impl Operation<'_> {
             }
         }
         if let Some(purse) = purse {
-            self.fail_guarded_steps(purse)?;
+            self.fail_guarded_steps(purse, &amount)?;
             self.service.store.credit(purse, &amount, self.host)?;
             self.record_movement(EntryKind::Payout, purse, &amount, details)?;
         }

@@ -191,6 +191,8 @@ define_tables! {
     LEDGER_SERVICE_VALUES = 167;
     /// `[0, slot index]`: a message to an escrow that waits for the window of its flow.
     LEDGER_OUTBOX = 118;
+    /// `[caller]`: the number before which its calls must not see a payout. `[0]`: a payout has followed such a fence.
+    LEDGER_FENCES = 188;
 
     // Channels and flow control
     /// `[index, sender's shard]`: an accepted message that waits for a batch with room for its effects.

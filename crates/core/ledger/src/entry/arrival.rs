@@ -266,7 +266,7 @@ impl Operation<'_> {
                     entry.remove_call(slot, now_us);
                     return self.send_answer(&call, Err(refusal));
                 }
-                entry.leave_lanes(slot, |lane| !matches!(lane, Lane::All(_) | Lane::Observers(_)));
+                entry.leave_lanes(slot, |lane| !matches!(lane, Lane::All(_)) && !lane.has_observers());
                 self.submit_call(slot);
             }
         }

@@ -23,6 +23,7 @@ use kenvat_shard_state::{Flow, Refusal, RefusalRule};
 use serde::{Deserialize, Serialize};
 
 pub use self::arrival::MAX_ORDER_WAIT_US;
+use self::deferred_checks::PendingGuards;
 use crate::call::{Call, Method, Offer, OfferName, Order, Route};
 use crate::call_limits::{get_weight, get_weight_limit};
 use crate::ids::{HoldKey, LedgerObject, Owner, PurseKey};
@@ -69,8 +70,12 @@ enum Lane {
     Observers(VatId),
     /// Those that have left that lane, and whose guards are not confirmed yet.
     Guarding(VatId),
-    /// A caller's deferred checks.
+    /// Those of them whose steps are on one shard.
+    GuardingAt(VatId, ShardId),
+    /// A caller's deferred checks, except those of the next lane.
     Checks(VatId),
+    /// The checks that wait until the shard of their escrow has relayed a [fence](crate::fences).
+    Relaying(VatId, ShardId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -228,6 +233,8 @@ pub struct Entry {
     early_deadlines: VecDeque<(u64, u64)>,
     /// Of all callers. While it is 0, the end of a call needs no lookup for [`deferred_checks`].
     deferred_check_count: usize,
+    /// For each caller whose [`Lane::Guarding`] is not empty.
+    pending_guards: HashMap<VatId, PendingGuards>,
     /// The purses of other shards' spending facets, which never change.
     facet_purses: HashMap<PurseKey, PurseKey>,
     /// With the steady time since which each has had a postponed call.
@@ -331,6 +338,7 @@ impl Entry {
             held_offers: BTreeSet::new(),
             early_deadlines: VecDeque::new(),
             deferred_check_count: 0,
+            pending_guards: HashMap::default(),
             facet_purses: HashMap::default(),
             postponed_flows: BTreeMap::new(),
             poll_time_us: 0,
@@ -542,6 +550,9 @@ impl Entry {
 
     /// Takes a call out of some lanes, and wakes the calls that followed it there.
     fn leave_lanes(&mut self, slot: Slot, is_selected: impl Fn(Lane) -> bool) {
+        if !self.pending_guards.is_empty() {
+            self.end_last_guard(slot, &is_selected);
+        }
         let Self { lanes, ready_slots, deferred_check_count, .. } = self;
         if *deferred_check_count > 0 {
             let left_lanes = lanes.iterate_neighbors(slot).map(|(lane, ..)| lane).filter(|&lane| is_selected(lane));
@@ -560,7 +571,7 @@ impl Entry {
             ready_slots.extend(lanes.iterate_after(delayed_lane, slot).take_while(|&next| Some(next) != next_obstacle));
         }
         lanes.remove(slot, is_selected, |lane, next| {
-            if !matches!(lane, Lane::Incoming(_) | Lane::Observers(_) | Lane::Guarding(_)) {
+            if !matches!(lane, Lane::Incoming(_)) && !lane.has_observers() {
                 ready_slots.push_back(next);
             }
         });

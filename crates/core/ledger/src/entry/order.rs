@@ -53,7 +53,11 @@ impl Operation<'_> {
         let mode = self.start_step(slot);
         self.send_planned_check(&call);
         self.service.entry.wake_checks(call.caller);
+        let needs_guard = self.service.entry.lanes.contains(Lane::Guarding(call.caller), slot);
         self.send_step_request(slot, StepRequest::Submit { call, mode, follows_approval });
+        if needs_guard {
+            self.send_step_request(slot, StepRequest::Guard);
+        }
     }
 
     pub fn advance_call(&mut self, slot: Slot) {

@@ -2,7 +2,7 @@
 //!
 //! A waiting debit is safe if its purse *covers* it, together with the other debits that are counted there. Any other step is
 //! *guarded*. No payout can wait, and none says which offer has caused it. So any payout to the purse of a guarded step fails that
-//! step without effect, unless it has become covered.
+//! step without effect, unless it has become covered. So does one that has followed its [fence](crate::fences).
 
 use kenvat_interface::Amount;
 use kenvat_protocol::state::StateError;
@@ -61,13 +61,15 @@ impl Operation<'_> {
     /// The limit of its spending facet must cover the same, because a settlement's change restores it.
     fn is_covered(&mut self, slot: Slot, includes_others: bool) -> Result<bool, StateError> {
         let (steps, store) = (&self.service.steps, &mut self.service.store);
-        let Some((purse, amount)) = steps.get_step(slot).get_debit() else { return Ok(false) };
+        let step = steps.get_step(slot);
+        let Some((purse, amount)) = step.get_debit() else { return Ok(false) };
         let Some(row) = store.find_purse(purse, self.host)? else { return Ok(false) };
-        let get_total = |(item, count)| match includes_others {
-            true => steps.debit_totals.get(&(purse, item)).copied().unwrap_or(count),
-            false => count,
+        let get_total = |(item, count)| {
+            let payout_sum = self.service.fences.find_payout_sum(&step.call, step.id.number, (purse, item));
+            let debit_total = steps.debit_totals.get(&(purse, item)).filter(|_| includes_others);
+            debit_total.copied().unwrap_or(count) + payout_sum.unwrap_or(0)
         };
-        if let LedgerObject::Purse(PurseObject { key, facet: Facet::Spending, .. }) = steps.get_step(slot).call.target {
+        if let LedgerObject::Purse(PurseObject { key, facet: Facet::Spending, .. }) = step.call.target {
             let limit = store.find_spending_facet(key, self.host)?.map_or(0, |facet| facet.remaining_count);
             if get_total((None, amount.count().into())) > limit.into() {
                 return Ok(false);
@@ -80,14 +82,16 @@ impl Operation<'_> {
 
     pub(super) fn guard_step(&mut self, slot: Slot) -> Result<(), StateError> {
         let step = self.service.steps.get_step(slot);
-        if let Some(lane) = step.purse.filter(|_| !step.has_flag(IS_GUARDED | IS_COVERED)).map(Lane::Guarded) {
-            let is_waiting = step.is_waiting();
+        if let Some(purse) = step.purse.filter(|_| !step.has_flag(IS_GUARDED | IS_COVERED)) {
+            let (lane, is_waiting) = (Lane::Guarded(purse), step.is_waiting());
+            let has_payout = self.service.fences.find_payout_sum(&step.call, step.id.number, (purse, None)).is_some();
             self.service.steps.count_debit(slot);
             let flag = if is_waiting && self.is_covered(slot, true)? { IS_COVERED } else { IS_GUARDED };
             let steps = &mut self.service.steps;
             if is_waiting && flag == IS_GUARDED {
-                if steps.guarded_count >= MAX_GUARDED_STEP_COUNT
-                    && steps.lanes.iterate(lane).nth(MAX_GUARDED_STEP_COUNT - 1).is_some()
+                if has_payout
+                    || steps.guarded_count >= MAX_GUARDED_STEP_COUNT
+                        && steps.lanes.iterate(lane).nth(MAX_GUARDED_STEP_COUNT - 1).is_some()
                 {
                     return self.fail_overtaken_step(slot);
                 }
@@ -98,6 +102,17 @@ impl Operation<'_> {
         }
         self.send_result(slot, StepResult::Guarded);
         Ok(())
+    }
+
+    /// Guards a waiting step that has a fence, since the request for its guard may be later than a payout. That can end it.
+    #[inline]
+    pub(super) fn guard_fenced_step(&mut self, slot: Slot) -> Result<(), StateError> {
+        let step = self.service.steps.records.get(slot).filter(|step| step.is_waiting() && step.purse.is_some());
+        let step = step.filter(|step| !step.has_flag(IS_GUARDED | IS_COVERED));
+        match step.is_some_and(|step| self.service.fences.contains_call(&step.call, step.id.number)) {
+            true => self.guard_step(slot),
+            false => Ok(()),
+        }
     }
 
     /// Counts a debit that has to wait. If it is covered and from this shard's entry, that learns so without asking, and a trader's
@@ -113,10 +128,10 @@ impl Operation<'_> {
         Ok(())
     }
 
-    /// Must precede each credit of `purse` by a settlement.
+    /// Must precede each credit of `amount` to `purse` by a settlement.
     #[inline]
-    pub fn fail_guarded_steps(&mut self, purse: PurseKey) -> Result<(), StateError> {
-        if self.service.steps.guarded_count == 0 {
+    pub fn fail_guarded_steps(&mut self, purse: PurseKey, amount: &Amount) -> Result<(), StateError> {
+        if self.service.steps.guarded_count == 0 && self.service.fences.len() == 0 {
             return Ok(());
         }
         // A debit that exceeds the balance by itself must not take others with it.
@@ -130,6 +145,8 @@ impl Operation<'_> {
                 }
             }
         }
+        // An empty payout has no parts, but changes the purse's history.
+        self.record_fenced_payout(purse, iterate_parts(amount).chain([(None, 0)]));
         Ok(())
     }
 

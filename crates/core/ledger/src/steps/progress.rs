@@ -93,7 +93,8 @@ impl Operation<'_> {
         }
         let lanes = &self.service.steps.lanes;
         let is_first = route.iterate_purses().all(|purse| lanes.is_empty(Lane::Caller(call.caller, purse)));
-        if mode == Mode::Execute && is_first && !self.must_defer_step(id, &call) {
+        let has_fence = self.service.fences.contains_call(&call, id.number);
+        if mode == Mode::Execute && is_first && !has_fence && !self.must_defer_step(id, &call) {
             let may_reserve = call.may_credit_other_shard(&route) && self.check_step_limit(id, &call)?.is_none();
             let account = call.owner.account;
             let result = match self.run_without_step(&call, &route, may_reserve.then_some(id))? {
@@ -177,6 +178,7 @@ impl Operation<'_> {
     }
 
     pub fn advance_step(&mut self, slot: Slot) -> Result<(), StateError> {
+        self.guard_fenced_step(slot)?;
         let Some(step) = self.service.steps.records.get(slot).filter(|step| step.is_waiting()) else { return Ok(()) };
         let call = step.call.clone();
         let result = self.load_settings(call.ledger).and_then(|settings| {

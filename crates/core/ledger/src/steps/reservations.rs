@@ -15,9 +15,10 @@ impl Operation<'_> {
     /// Reserves the debit of a parked transfer if nothing at its source can precede it, and it succeeds without waiting.
     pub(super) fn try_early_debit(&mut self, slot: Slot) -> Result<(), StateError> {
         let steps = &self.service.steps;
-        let Step { ref call, purse, ref verdict, .. } = *steps.get_step(slot);
+        let Step { id, ref call, purse, ref verdict, .. } = *steps.get_step(slot);
         let is_first = purse.is_some_and(|purse| {
             !self.is_account_slow(call.owner.account)
+                && !self.service.fences.contains_call(call, id.number)
                 && steps.lanes.is_empty(Lane::Caller(call.caller, purse))
                 && steps.lanes.is_empty(Lane::Wait(Wait::Balance(purse)))
         });

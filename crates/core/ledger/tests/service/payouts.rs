@@ -1,5 +1,7 @@
 //! The decisions of an escrow, with holds and destinations on different shards.
 
+use std::collections::BTreeSet;
+
 use kenvat_interface::{Amount, Handle, NoArguments, Outcome, Page, Receipt};
 use kenvat_ledger::ids::LedgerObject;
 use kenvat_ledger::settlement::{FeeShare, OfferShare, build_settlement};
@@ -9,7 +11,7 @@ use kenvat_protocol::{AccountId, Role, ShardId, Status, VatId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::cluster::{ACCOUNT, CallId, Cluster, ESCROW, REFERENCE, SHARD_COUNT, get_caller};
+use crate::cluster::{ACCOUNT, CallId, Cluster, ESCROW, REFERENCE, SHARD_COUNT, Shard, get_caller};
 
 /// Two open offers of 10 units, each of which wants the other's ledger.
 struct Trade {
@@ -439,18 +441,77 @@ fn only_calls_of_its_destination_defer_an_offer_before_the_finalization() {
     assert_eq!(cluster.offers.len(), 2);
 }
 
-/// See `journal/bugs/read-includes-later-payout.md`.
 #[test]
-#[should_panic(expected = "the offer waits for the outage")]
-fn known_issue_read_of_an_unavailable_purse_delays_no_offer_between_other_purses() {
+fn calls_of_an_unavailable_purse_delay_no_offer_between_other_purses() {
     let mut cluster = Cluster::new();
     let mint = cluster.create_ledger(false);
     let [source, far_purse] = [1, 3].map(|shard| cluster.open_purse(&mint, shard, 10));
+    let facet = cluster.call(&far_purse, "create_spending_facet", &(5,), &[]).get_reference();
     cluster.stopped_shards.insert(3);
-    cluster.start_call(get_caller(1), &far_purse, "get_balance", &NoArguments, &[]);
-    cluster.start_offer(get_caller(1), &source, 1, &source, 1);
-    (0..10).for_each(|_| cluster.advance_time(1_000_000));
+    let read = cluster.start_call(get_caller(2), &far_purse, "get_balance", &NoArguments, &[]);
+    // The entry holds it, because the purse of the facet is unknown.
+    let debit = cluster.start_call(get_caller(2), &facet, "transfer", &(REFERENCE, 1), &[&far_purse]);
+    cluster.start_offer(get_caller(2), &source, 1, &source, 1);
+    cluster.advance_time(1_000_000);
     assert_eq!(cluster.offers.len(), 1, "the offer waits for the outage");
+    cluster.start_offer(get_caller(2), &source, 2, &source, 1);
+    cluster.run_until_idle();
+    assert_eq!(cluster.offers.len(), 2, "each offer waits for a second");
+
+    cluster.stopped_shards.clear();
+    cluster.advance_time(1_000_000);
+    assert_eq!((cluster.replies[&read].decode::<u64>(), cluster.get_status(debit)), (10, Some(Status::Ok)));
+    cluster.assert_nothing_waits();
+}
+
+#[test]
+fn calls_that_await_an_outage_see_no_payout_of_a_later_offer() {
+    for seed in 0..900 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster = Cluster::new();
+        let [gold, silver] = [(); 2].map(|()| cluster.create_ledger(false));
+        let [purse, unpaid_purse, payee, source, destination, other_source] =
+            [(&gold, 3), (&gold, 3), (&gold, 2), (&gold, 1), (&silver, 2), (&silver, 2)]
+                .map(|(mint, shard)| cluster.open_purse(mint, shard, 10));
+        let facet = cluster.call(&purse, "create_spending_facet", &(100,), &[]).get_reference();
+        cluster.start_offer(get_caller(1), &other_source, 1, &purse, 10);
+        cluster.run_until_idle();
+
+        let (caller, payer) = (get_caller([1, 2, 4][seed as usize % 3]), [&purse, &facet][seed as usize / 3 % 2]);
+        cluster.stopped_shards.insert(3);
+        let calls = [
+            cluster.start_call(caller, payer, "transfer", &(REFERENCE, 1), &[&payee]),
+            cluster.start_call(caller, payer, "transfer", &(REFERENCE, 15), &[&payee]),
+            cluster.start_call(caller, &purse, "get_balance", &NoArguments, &[]),
+            cluster.start_call(caller, &unpaid_purse, "get_balance", &NoArguments, &[]),
+        ];
+        let offer = cluster.start_offer(caller, &source, 1, &destination, 10);
+        cluster.advance_time(999_999);
+        cluster.shards.iter_mut().for_each(|shard| shard.host.steady_time_us += 1);
+        while cluster.run_random_event(random, |_| true) || cluster.offers.len() == 2 {
+            settle_open_offers(&mut cluster);
+        }
+        assert_eq!(cluster.get_status(offer), Some(Status::Ok), "seed {seed}: the offer waits for the outage");
+
+        // A new leader knows only that there was a payout, so the calls without a failover must fail less often.
+        let has_failovers = seed % 4 < 2;
+        cluster.stopped_shards = BTreeSet::from_iter([caller.shard().0].into_iter().filter(|_| seed % 2 == 0));
+        while has_failovers && cluster.run_random_event(random, |_| true) {}
+        cluster.advance_time(1_000_000);
+        cluster.stopped_shards.clear();
+        while has_failovers && cluster.run_random_event(random, |_| true) {}
+        cluster.advance_time(1_000_000);
+
+        let is_refused = |index: usize| cluster.get_status(calls[index]) == Some(Status::Overloaded);
+        assert!(cluster.get_status(calls[1]) == Some(Status::InvalidArgument) || is_refused(1), "seed {seed}");
+        let balance = if is_refused(0) { 10 } else { 9 };
+        assert!(is_refused(2) || cluster.replies[&calls[2]].decode::<u64>() == balance, "seed {seed}");
+        assert!(has_failovers || !(is_refused(0) || is_refused(3)), "seed {seed}: a call has failed without need");
+        assert_eq!(cluster.get_balance(&purse), balance + 10, "seed {seed}");
+        cluster.assert_nothing_waits();
+        let fence_count = |shard: &Shard| shard.service.fence_count();
+        assert_eq!(cluster.shards.iter().map(fence_count).sum::<usize>(), 0, "seed {seed}");
+    }
 }
 
 #[test]
