@@ -30,8 +30,12 @@ The horizon is in the shard's time, which never decreases, together with the gen
 
 The random test found that a stamp from before the entry must be in the shard's time: in the cluster's, a step back made the call look younger.
 
-One case stays undecidable by wall clocks: most clocks are ahead and are set back, all while the key's shard is down and so does not notice, and the call waits for longer than
-that step and than its key's remaining retention.
+If most clocks go ahead and back while the key's shard is down, a call from that time looks younger by the step, which `repeat_is_not_dated_by_a_step_of_the_clocks_that_its_key_shard_has_missed` showed as a second payment.
+An entry therefore compares the cluster's time with its steady time, and treats a forward step as a lead: the key's shard counts it only as far as it has seen one itself. After a real correction, a shard with a
+new leader refuses one call of each entry that remembers the step, and its report ends that.
+
+One case stays undecidable: the entry's leader has started during the step too, or the call waits in its client until the clocks are back, and it then waits for as long as the step and beyond its key's retention.
+No process that handles the call has then seen two different clocks. The test is `known_issue_repeat_is_not_dated_by_a_step_of_the_clocks_that_both_leaders_have_missed`.
 
 ## Cost
 

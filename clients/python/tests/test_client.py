@@ -62,6 +62,21 @@ def test_repeated_request_has_the_age_of_its_first_command(counter, monkeypatch)
     assert ages_ms[1] >= 80_000
 
 
+def test_request_has_the_cluster_time_of_its_first_command_whatever_the_own_clock_says(counter, monkeypatch):
+    send_request, get_time_s, times_ms = aiohttp.ClientSession.request, time.time, []
+
+    def record_time(http, method, url, *, headers, data, **options):
+        if data and "add" in data.decode():
+            times_ms.append(int(headers.get("kenvat-time-ms", 0)))
+        return send_request(http, method, url, headers=headers, data=data, **options)
+
+    monkeypatch.setattr(time, "time", lambda: get_time_s() - 3600)
+    counter.call("add", 1).result()
+    monkeypatch.setattr(aiohttp.ClientSession, "request", record_time)
+    counter.call("add", 1).result()
+    assert abs(times_ms[0] / 1000 - get_time_s()) < 600
+
+
 def test_invalid_call_fails_alone_and_names_its_cause(client, token, counter):
     cycle = []
     cycle.append(cycle)

@@ -36,7 +36,10 @@ export function createNodeTransport(caCertificate?: string): Transport {
           chunks.push(chunk);
           onProgress?.();
         });
-        response.on("end", () => resolve({ status: response.statusCode!, text: Buffer.concat(chunks).toString() }));
+        const time = response.headers["kenvat-time-ms"]?.toString();
+        response.on("end", () =>
+          resolve({ status: response.statusCode!, time, text: Buffer.concat(chunks).toString() }),
+        );
       });
       signal.addEventListener("abort", () => request.destroy(signal.reason as Error));
       request.on("error", reject).end(body);

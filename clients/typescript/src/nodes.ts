@@ -12,17 +12,21 @@ export interface HttpRequest {
   onProgress?: () => void;
 }
 
-/** Performs one HTTP request, without retries. */
-export type Transport = (url: string, request: HttpRequest) => Promise<{ status: number; text: string }>;
+/** Performs one HTTP request, without retries. `time` is the header `Kenvat-Time-Ms` of the response. */
+export type Transport = (
+  url: string,
+  request: HttpRequest,
+) => Promise<{ status: number; text: string; time?: string | null }>;
 
 export const fetchTransport: Transport = async (url, { onProgress, ...request }) => {
-  const { status, body } = await fetch(url, request);
+  const { status, headers, body } = await fetch(url, request);
   const reportProgress = (chunk: Uint8Array, output: TransformStreamDefaultController<Uint8Array>) => {
     onProgress?.();
     output.enqueue(chunk);
   };
   return {
     status,
+    time: headers.get("kenvat-time-ms"),
     text: await new Response(body?.pipeThrough(new TransformStream({ transform: reportProgress }))).text(),
   };
 };
@@ -107,6 +111,8 @@ export class NodePool {
   #uploadLength = 0;
   /** Grows when an upload times out. Only a faster upload lowers it. */
   #uploadMsPerByte = MIN_UPLOAD_MS_PER_BYTE;
+  /** By at least this much, the cluster's time is ahead of `Date.now()`. */
+  #clockOffsetMs: number | undefined;
 
   constructor(options: NodeOptions) {
     if (options.urls.length === 0) throw new TypeError("urls is empty");
@@ -230,17 +236,20 @@ export class NodePool {
 
   /** Throws a `KenvatError` only for an answer that a repeat cannot change: an error of the API, or a proxy's 413 for a reducible body. */
   async #exchange<Body>(url: string, request: ApiRequest<Body>, signal: AbortSignal): Promise<Body> {
-    const { method, path, secret, idempotencyKey, ageMs = 0, body, onProgress } = request;
+    const { method, path, secret, idempotencyKey, ageMs, body, onProgress } = request;
     const headers: HttpRequest["headers"] = { authorization: `Bearer ${secret}`, "content-type": "application/json" };
     if (idempotencyKey) headers["idempotency-key"] = idempotencyKey;
-    if (ageMs >= MIN_REPORTED_AGE_MS) headers["kenvat-age-ms"] = String(ageMs);
-    const { status, text } = await (this.#options.transport ?? fetchTransport)(url + path, {
+    if (ageMs !== undefined && ageMs >= MIN_REPORTED_AGE_MS) headers["kenvat-age-ms"] = String(ageMs);
+    if (ageMs !== undefined && this.#clockOffsetMs !== undefined)
+      headers["kenvat-time-ms"] = String(Math.max(Date.now() - ageMs + this.#clockOffsetMs, 0));
+    const { status, text, time } = await (this.#options.transport ?? fetchTransport)(url + path, {
       method,
       headers,
       body,
       signal,
       onProgress,
     });
+    if (time && Number.isSafeInteger(Number(time))) this.#clockOffsetMs = Number(time) - Date.now();
     const answer = parseObject(text);
     if (status < 300 && request.isAnswer(answer, status)) return answer as Body;
     const { error } = answer as { error?: ErrorBody };

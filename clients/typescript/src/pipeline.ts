@@ -272,7 +272,7 @@ export class Pipeline {
       const [secret, onProgress] = [this.#owner.exposeSecret(), () => (request.isReceiving = true)];
       const isReducible =
         batch.commandCount > 1 || batch.commands.some((json) => json !== this.#owner.placeholderCommand);
-      const ageMs = batch.commandCount > 0 ? Date.now() - this.#creationTimesMs.get(batch.firstSequence)! : 0;
+      const ageMs = batch.commandCount > 0 ? Date.now() - this.#creationTimesMs.get(batch.firstSequence)! : undefined;
       const page = await this.#nodes.sendRequest(
         {
           method: "POST",

@@ -74,6 +74,25 @@ test("a repeated request has the age of its first command", TEST_OPTIONS, async 
   assert.ok(agesMs[1]! >= 80_000, `the ages are ${agesMs.join()}`);
 });
 
+test(
+  "a request has the cluster's time of its first command, whatever the own clock says",
+  TEST_OPTIONS,
+  async (context) => {
+    const cluster = await startCluster(context);
+    const [send, getTimeMs] = [createNodeTransport(cluster.options.caCertificate), Date.now];
+    context.mock.method(Date, "now", () => getTimeMs() - 3_600_000);
+    let timeMs = 0;
+    const transport: Transport = (url, request) => {
+      if (request.body?.includes("get_account")) timeMs ||= Number(request.headers["kenvat-time-ms"]);
+      return send(url, request);
+    };
+    const home = await cluster.openHome({ transport });
+    // A node that has just connected to the cluster may not know its time yet.
+    while (!timeMs) await home.getAccount();
+    assert.ok(Math.abs(timeMs - getTimeMs()) < 600_000, `the time is ${timeMs}`);
+  },
+);
+
 test("a command that a node has lost is repeated while events keep arriving", TEST_OPTIONS, async (context) => {
   const cluster = await startCluster(context);
   const send = createNodeTransport(cluster.options.caCertificate);

@@ -76,8 +76,8 @@ class Request:
     #: How long the node may hold the request.
     wait_s: float = 0
     idempotency_key: str | None = None
-    #: How long its first command has waited. A ledger needs that to know whether the command's key may have expired.
-    age_s: float = 0
+    #: When its first command was made. A ledger needs that to know whether the command's key may have expired.
+    creation_time_s: float | None = None
     #: Is called whenever bytes of the answer arrive.
     on_progress: Callable[[], None] | None = None
     #: Whether the parser converts `$int`, for an answer without other encoded values.
@@ -116,6 +116,8 @@ class NodePool:
         self._upload_bytes = 0
         #: Grows when an upload times out. Only a faster upload lowers it.
         self._upload_s_per_byte = MIN_UPLOAD_S_PER_BYTE
+        #: By at least this much, the cluster's time is ahead of `time.time()`.
+        self._clock_offset_s: float | None = None
 
     async def close(self) -> None:
         self._is_closed = True
@@ -169,8 +171,11 @@ class NodePool:
         headers = {"authorization": f"Bearer {secret}", "content-type": "application/json"}
         if request.idempotency_key:
             headers["idempotency-key"] = request.idempotency_key
-        if request.age_s >= MIN_REPORTED_AGE_S:
-            headers["kenvat-age-ms"] = str(round(1000 * request.age_s))
+        if request.creation_time_s is not None:
+            if (age_s := time.time() - request.creation_time_s) >= MIN_REPORTED_AGE_S:
+                headers["kenvat-age-ms"] = str(round(1000 * age_s))
+            if self._clock_offset_s is not None:
+                headers["kenvat-time-ms"] = str(max(round(1000 * (request.creation_time_s + self._clock_offset_s)), 0))
         upload_bytes = len(request.body) if len(request.body) >= MIN_UPLOAD_BYTES else 0
         self._upload_bytes += upload_bytes
         shared_bytes, s_per_byte = upload_bytes and self._upload_bytes, self._upload_s_per_byte
@@ -187,6 +192,8 @@ class NodePool:
                     allow_redirects=False,
                 ) as response,
             ):
+                with contextlib.suppress(KeyError, ValueError):
+                    self._clock_offset_s = int(response.headers["kenvat-time-ms"]) / 1000 - time.time()
                 if shared_bytes:
                     sufficient_s_per_byte = max(2 * (loop.time() - start_s) / shared_bytes, MIN_UPLOAD_S_PER_BYTE)
                     self._upload_s_per_byte = min(self._upload_s_per_byte, sufficient_s_per_byte)

@@ -171,7 +171,7 @@ class Pipeline:
                 path += f"&confirm_replies={','.join(map(str, indexes))}"
             request = batch.create_request(path)
             if batch.commands:
-                request.age_s = time.time() - self._creation_times_s[batch.first_sequence]
+                request.creation_time_s = self._creation_times_s[batch.first_sequence]
             request.is_reducible = batch.commands not in ([], [self._owner._placeholder_command])
             self._tasks[batch] = self._thread.create_task(self._send_batch(batch, request))
 

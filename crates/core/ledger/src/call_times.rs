@@ -7,6 +7,7 @@
 use std::fmt::Formatter;
 
 use kenvat_protocol::message::{MAX_REFERENCE_COUNT, Message, MessageKind, ObjectReference, Reference};
+use kenvat_protocol::session::may_have_key;
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{HashMap, OverloadCause, Role, ShardId, Status};
@@ -37,15 +38,30 @@ pub struct CallTime {
 /// When a keyed call was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// If the key's shard is ahead of the cluster's time, the call is later than `time` by that, up to `max_lead_us`.
+    /// If the key's shard is ahead of the cluster's time, or has seen that step ahead, the call is later than `time` by that, up to `max_lead_us`.
     Time { time: CallTime, max_lead_us: u64 },
     /// Before the end of the retention of a deleted key, as the key's shard has found on the call's arrival.
     Outdated,
 }
 
-/// By shard, its last reported time, and the steady time at which that has arrived.
+/// What this leader knows of the clocks.
 #[derive(Default)]
-pub(crate) struct ReportedTimes(HashMap<ShardId, (CallTime, u64)>);
+pub(crate) struct ReportedTimes {
+    /// By shard, its last reported time, and the steady time at which that has arrived.
+    reports: HashMap<ShardId, (CallTime, u64)>,
+    /// The least lead of the cluster's time over the steady time.
+    min_offset_us: Option<i64>,
+}
+
+impl ReportedTimes {
+    /// Returns how far the cluster's time has stepped ahead under this leader.
+    pub(crate) fn measure_step_us(&mut self, host: &dyn Host) -> u64 {
+        let offset_us = host.get_cluster_time_us().wrapping_sub(host.get_steady_time_us()).cast_signed();
+        let min_offset_us = self.min_offset_us.map_or(offset_us, |min_offset_us| min_offset_us.min(offset_us));
+        self.min_offset_us = Some(min_offset_us);
+        offset_us.abs_diff(min_offset_us)
+    }
+}
 
 impl CallTime {
     pub(crate) fn from_host(host: &dyn Host) -> Self {
@@ -133,7 +149,7 @@ fn get_stamp_us(message: &Message) -> Option<u64> {
 pub fn stamp_call(message: &mut Message, time_us: u64) {
     if let MessageKind::Call { target, method, .. } = &message.kind
         && target.vat.role() == Some(Role::Ledger)
-        && matches!(&**method, b"transfer" | b"withdraw" | b"submit_offer" | b"issue" | b"redeem" | b"seize")
+        && may_have_key(method)
         && message.references.len() < MAX_REFERENCE_COUNT
         && get_stamp_us(message).is_none()
     {
@@ -166,7 +182,7 @@ impl Operation<'_> {
             return Ok(());
         }
         let (shard, own_time) = (call.locate_key_shard(), CallTime::from_host(self.host));
-        let report = self.service.reported_times.0.get(&shard);
+        let report = self.service.reported_times.reports.get(&shard);
         let report = report.map(|&(time, arrival_us)| (time, self.host.get_steady_time_us() - arrival_us));
         // No shard's time is behind the cluster's, or behind one that it has reported.
         let (now, max_lead_us) = match report {
@@ -176,8 +192,12 @@ impl Operation<'_> {
                 // A shard that is ahead runs at half speed.
                 let estimate = report.map_or(own_time, |(time, age_us)| time.add_offset(age_us.cast_signed() / 2));
                 let CallTime { generation, time_us } = estimate.max(own_time);
+                // That shard may be down until a step of the clocks is undone, so it counts the step only if it has seen one.
                 let cluster_time_us = self.host.get_cluster_time_us();
-                (CallTime { generation, time_us: cluster_time_us }, time_us.saturating_sub(cluster_time_us))
+                let stepless_time_us = cluster_time_us - self.service.reported_times.measure_step_us(self.host);
+                let reported_time_us = report.map_or(0, |(time, age_us)| time.time_us + age_us);
+                let min_time_us = stepless_time_us.max(reported_time_us).min(cluster_time_us);
+                (CallTime { generation, time_us: min_time_us }, time_us.saturating_sub(min_time_us))
             }
         };
         let offset_us = stamp_us.map_or(0, |stamp_us| stamp_us.wrapping_sub(own_time.time_us).cast_signed());
@@ -194,7 +214,8 @@ impl Operation<'_> {
         let Some(key @ &Key { origin: Some(origin), .. }) = call.get_key() else { return Ok(false) };
         let Origin::Time { time, max_lead_us } = origin else { return Ok(true) };
         let (own_time, shard) = (CallTime::from_host(self.host), self.shard());
-        let lead_us = own_time.time_us.saturating_sub(self.host.get_cluster_time_us()).min(max_lead_us);
+        let step_us = self.service.reported_times.measure_step_us(self.host);
+        let lead_us = (own_time.time_us.saturating_sub(self.host.get_cluster_time_us()) + step_us).min(max_lead_us);
         let time = time.add_offset(lead_us.cast_signed()).localize(call.caller.shard(), self.host);
         let now = own_time.localize(shard, self.host);
         let [earliest, latest] = [-1, 1].map(|sign| now.add_offset(sign * MAX_SKEW_US.cast_signed()));
@@ -211,6 +232,6 @@ impl Operation<'_> {
     }
 
     pub(crate) fn record_shard_time(&mut self, shard: ShardId, time: CallTime) {
-        self.service.reported_times.0.insert(shard, (time, self.host.get_steady_time_us()));
+        self.service.reported_times.reports.insert(shard, (time, self.host.get_steady_time_us()));
     }
 }

@@ -126,6 +126,7 @@ impl<'a> Operation<'a> {
         let mut operation = Self { service, host, fuel_used: 0 };
         if !std::mem::replace(&mut operation.service.has_id_epoch, true) {
             operation.adopt_id_epoch();
+            operation.service.reported_times.measure_step_us(operation.host);
             operation.service.store.postpone_key_expiry(operation.host);
         }
         operation

@@ -68,6 +68,8 @@ pub enum ClientRequest {
     /// Is answered only after a session on this connection has been authenticated.
     ListNodes,
     Ping,
+    /// Asks for the cluster's time, with a value for the answer to repeat. From format version 5 on.
+    GetTime(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,5 +119,10 @@ pub enum ClientResponse {
     /// The client sent a malformed frame, and the node closes the connection.
     ProtocolError {
         reason: String,
+    },
+    /// A worker that does not know the cluster's time sends none.
+    Time {
+        request_value: u64,
+        time_us: u64,
     },
 }

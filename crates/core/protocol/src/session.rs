@@ -92,7 +92,20 @@ pub enum ClientHandle {
     /// No reference, and always last: the call was made this many milliseconds before it was sent. A ledger needs that to know
     /// whether the call's idempotency key may have expired. From format version 5 on.
     Age(u64),
+    /// In place of an age, the cluster's time in milliseconds at which the call was made. It thus includes the wait on the way.
+    Time(u64),
 }
+
+/// Returns whether a ledger's method with this name takes an idempotency key.
+#[inline]
+pub fn may_have_key(method: &[u8]) -> bool {
+    matches!(method, b"transfer" | b"withdraw" | b"submit_offer" | b"issue" | b"redeem" | b"seize")
+}
+
+/// A call that has waited for less than this needs no age.
+pub const MIN_REPORTED_AGE: Duration = Duration::from_secs(1);
+/// A [`ClientHandle::Time`] that is further ahead is from before a step of the clocks, and says nothing about the call's age.
+const MAX_TIME_LEAD_MS: u64 = 2_000;
 
 /// A reference that a client receives. A session never reuses a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,12 +130,44 @@ pub enum Command {
 }
 
 impl Command {
-    /// Adds `age` to the [`ClientHandle::Age`] of a call.
+    /// Adds `age` to the [`ClientHandle::Age`] of a call, unless that has a time.
     pub fn add_age(&mut self, age: Duration) {
         let age_ms = self.take_age().saturating_add(age).as_millis().try_into().unwrap_or(u64::MAX);
-        if let Self::Call { handles, .. } = self {
+        if let Self::Call { handles, .. } = self
+            && !matches!(handles.last(), Some(ClientHandle::Time(_)))
+        {
             handles.extend((age_ms > 0).then_some(ClientHandle::Age(age_ms)));
         }
+    }
+
+    /// Replaces the age of a call that may have a key by its [`ClientHandle::Time`]. `now_ms` is the cluster's time.
+    #[inline]
+    pub fn date_call(&mut self, now_ms: u64) {
+        if let Self::Call { method, handles, .. } = self
+            && may_have_key(method.as_bytes())
+        {
+            match handles.last_mut() {
+                Some(ClientHandle::Time(_)) => {}
+                Some(handle @ &mut ClientHandle::Age(age_ms)) => {
+                    *handle = ClientHandle::Time(now_ms.saturating_sub(age_ms))
+                }
+                _ => handles.push(ClientHandle::Time(now_ms)),
+            }
+        }
+    }
+
+    /// Removes the age or the time of a call, and returns its age at the cluster's time `now_ms`.
+    #[inline]
+    pub fn take_age_at(&mut self, now_ms: u64) -> Duration {
+        if let Self::Call { handles, .. } = self
+            && let Some(&ClientHandle::Time(time_ms)) = handles.last()
+        {
+            handles.pop();
+            let is_ahead = time_ms > now_ms + MAX_TIME_LEAD_MS;
+            let age = Duration::from_millis(if is_ahead { now_ms } else { now_ms.saturating_sub(time_ms) });
+            return if age < MIN_REPORTED_AGE { Duration::ZERO } else { age };
+        }
+        self.take_age()
     }
 
     /// Removes and returns the [`ClientHandle::Age`] of a call.

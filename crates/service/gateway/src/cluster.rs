@@ -153,6 +153,11 @@ impl ClusterAccess {
         self.cache.lock().is_connected()
     }
 
+    pub fn get_cluster_time_ms(&self) -> Option<u64> {
+        let clients = self.cache.lock().clients.clone();
+        clients.iter().flatten().filter_map(Client::get_cluster_time_ms).min()
+    }
+
     /// Returns the client for requests without an epoch.
     pub fn get_client(self: &Arc<Self>) -> Result<Client, ClientError> {
         self.select_client(false)

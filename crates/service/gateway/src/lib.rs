@@ -7,6 +7,7 @@ mod administration;
 mod assets;
 mod backups;
 mod body;
+mod call_times;
 mod cluster;
 mod conversion;
 #[cfg(test)]
@@ -27,11 +28,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use kenvat_client::settlements::ShardMonitor;
 use kenvat_server::{HttpConfig, NodeHandle};
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::backups::Backups;
 use crate::body::MAX_TOTAL_BODY_BYTES;
+use crate::call_times::PauseDetector;
 use crate::cluster::ClusterAccess;
 use crate::conversion::{ConversionQueue, MAX_INLINE_BYTES};
 use crate::listener::Listener;
@@ -54,6 +57,7 @@ struct GatewayState {
     conversions: ConversionQueue,
     backups: Backups,
     shard_monitor: Arc<ShardMonitor>,
+    pause_detector: Arc<Mutex<PauseDetector>>,
 }
 
 type SharedState = Arc<GatewayState>;
@@ -70,12 +74,13 @@ impl GatewayState {
             conversions,
             backups,
             shard_monitor: Arc::default(),
+            pause_detector: Arc::new(Mutex::new(PauseDetector::new())),
         })
     }
 }
 
 impl Gateway {
-    /// Starts serving on threads of its own, which sleep until a connection arrives.
+    /// Starts serving on threads of its own.
     pub fn start(config: &HttpConfig, node: NodeHandle) -> Result<Self> {
         let thread_count = config.threads.map_or(node.kernel_thread_count().div_ceil(3), |count| count.get().into());
         let runtime =
@@ -86,7 +91,9 @@ impl Gateway {
         let max_connections = descriptor_share.min(config.max_connections.get().into()) as usize;
         let conversions = ConversionQueue::new(thread_count, MAX_INLINE_BYTES);
         let backups = Backups::new(config.backup_location.clone());
-        runtime.spawn(listener.accept_connections(GatewayState::new(node, max_connections, conversions, backups)));
+        let state = GatewayState::new(node, max_connections, conversions, backups);
+        runtime.spawn(PauseDetector::run_ticks(state.pause_detector.clone()));
+        runtime.spawn(listener.accept_connections(state));
         Ok(Self { _runtime: runtime })
     }
 }

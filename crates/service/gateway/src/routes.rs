@@ -19,7 +19,7 @@ use crate::body::{RequestBody, charge_response};
 use crate::error::ApiError;
 use crate::pool::PoolHolding;
 use crate::requester::{Connection, Requester};
-use crate::{SharedState, administration, assets, backups, leadership, monitoring, records, sessions};
+use crate::{SharedState, administration, assets, backups, call_times, leadership, monitoring, records, sessions};
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
@@ -62,6 +62,7 @@ pub fn build_router(state: SharedState) -> Router {
         .allow_origin(Any)
         .allow_methods(Any)
         .allow_headers(AllowHeaders::mirror_request())
+        .expose_headers([call_times::TIME])
         .max_age(PREFLIGHT_MAX_AGE);
     let add_route = |router: Router<SharedState>, (path, handlers): (&str, MethodRouter<SharedState>)| {
         let handlers = handlers.fallback(refuse_method);
@@ -102,6 +103,9 @@ async fn supervise_request(
     state.monitor.count_response(response.status());
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    if let Some(time_ms) = state.cluster.get_cluster_time_ms() {
+        response.headers_mut().insert(call_times::TIME, time_ms.into());
+    }
     response
 }
 

@@ -116,7 +116,7 @@ impl HttpTransport {
     ) -> Result<HttpReply> {
         let convert_handle = |handle: &ClientHandle| match *handle {
             ClientHandle::Slot(slot) => Ok(ReceivedReference { slot, vat: VatId(0) }),
-            ClientHandle::Own(_) | ClientHandle::Age(_) => bail!("the HTTP transport passes no objects of the client"),
+            _ => bail!("the HTTP transport passes no objects of the client"),
         };
         let references = arguments.handles.iter().map(convert_handle).collect::<Result<Vec<_>>>()?;
         let arguments = decode_json_text(&arguments.payload, &references)?;
@@ -232,9 +232,11 @@ impl EventBody {
             )));
         }
         let Arguments { payload, handles } = encode_json(&self.result)?;
-        let convert_handle = |(ClientHandle::Slot(slot) | ClientHandle::Own(slot) | ClientHandle::Age(slot))| {
-            ReceivedReference { slot, vat: VatId(0) }
-        };
+        let convert_handle =
+            |(ClientHandle::Slot(slot)
+             | ClientHandle::Own(slot)
+             | ClientHandle::Age(slot)
+             | ClientHandle::Time(slot))| { ReceivedReference { slot, vat: VatId(0) } };
         Ok(Ok(Reply {
             session: session.clone(),
             payload,

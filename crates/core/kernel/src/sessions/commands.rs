@@ -87,7 +87,7 @@ impl ActiveSession<'_, '_> {
             self.session.skip_through(sequence - 1);
         }
         let is_replyless = matches!(command, Command::Drop { .. } | Command::Fence);
-        let age = command.take_age();
+        let age = command.take_age_at(self.context.clock.unix_time_us / 1000);
         let result = match command {
             Command::Call { .. } | Command::Attenuate { .. } if !has_space => {
                 let account = self.session.record.token.account;
@@ -167,8 +167,8 @@ impl ActiveSession<'_, '_> {
             references.push(Reference::Object(match handle {
                 ClientHandle::Slot(slot) => self.get_reference(slot)?,
                 ClientHandle::Own(object_id) => ObjectReference::new(sender, object_id),
-                ClientHandle::Age(_) => {
-                    return Err(Failure::new_invalid_argument("only the last handle can be an age"));
+                ClientHandle::Age(_) | ClientHandle::Time(_) => {
+                    return Err(Failure::new_invalid_argument("only the last handle can be an age or a time"));
                 }
             }));
         }

@@ -196,3 +196,34 @@ fn repeat_that_waits_through_the_first_reset_of_an_added_shard_is_refused() {
     shop.cluster.run_until_idle();
     assert_eq!(shop.cluster.get_status(call), Some(Status::Overloaded));
 }
+
+/// Returns the status of a repeat that is made while the clocks are ahead. The key's shard is down until they are back.
+fn repeat_during_an_unnoticed_step(has_new_leader: bool) -> Option<Status> {
+    let mut shop = Shop::new(2, 2);
+    shop.pay(1, "transfer", "order");
+    shop.cluster.stopped_shards.insert(2);
+    shop.cluster.shards[0].host.time.time_us += 100 * SECOND_US;
+    if has_new_leader {
+        shop.cluster.fail_over(1);
+    }
+    let repeat = shop.start_payment(1, "transfer", "order");
+    shop.cluster.shards[0].host.time_lead_us = 100 * SECOND_US;
+    shop.cluster.stopped_shards = [1].into();
+    shop.cluster.fail_over(2);
+    (0..101).for_each(|_| shop.cluster.advance_time(SECOND_US));
+    shop.cluster.stopped_shards.clear();
+    shop.cluster.run_until_idle();
+    shop.cluster.get_status(repeat)
+}
+
+#[test]
+fn repeat_is_not_dated_by_a_step_of_the_clocks_that_its_key_shard_has_missed() {
+    assert_eq!(repeat_during_an_unnoticed_step(false), Some(Status::Overloaded));
+}
+
+/// See `journal/key-expiry.md`.
+#[test]
+#[should_panic(expected = "the repeat has paid again")]
+fn known_issue_repeat_is_not_dated_by_a_step_of_the_clocks_that_both_leaders_have_missed() {
+    assert_eq!(repeat_during_an_unnoticed_step(true), Some(Status::Overloaded), "the repeat has paid again");
+}

@@ -234,6 +234,11 @@ impl Worker {
             }
             ClientRequest::ListNodes => {}
             ClientRequest::Ping => self.clients.send_response(connection, &ClientResponse::Pong),
+            ClientRequest::GetTime(request_value) if self.cluster_clock.is_known() => {
+                let response = ClientResponse::Time { request_value, time_us: self.clock.unix_time_us };
+                self.clients.send_response(connection, &response);
+            }
+            ClientRequest::GetTime(_) => {}
         }
     }
 

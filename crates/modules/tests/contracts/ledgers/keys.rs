@@ -213,28 +213,39 @@ fn repeat_of_a_failing_transfer_to_another_partition_follows_its_callers_freeze(
     repeat_failing_transfer_after_freeze(2);
 }
 
-/// Makes a keyed withdrawal, and after its retention a repeat that was made at once but reports `reported_age`.
-fn repeat_withdrawal_late(reported_age: Duration) -> Result<Handle> {
+/// Makes a keyed withdrawal, and after its retention a repeat that was made at once. `date_repeat` gets it with the time of that.
+fn repeat_withdrawal_late(date_repeat: impl FnOnce(&mut Command, u64)) -> Result<Handle> {
     let mut market = Market::default();
     let purse = market.open_ledger(UNITS).treasury;
     let arguments = (7, None::<u32>, IdempotencyKey::new("order").with_retention(Duration::from_secs(60)));
     market.call::<Handle>(purse, "withdraw", &arguments)?;
+    let time_ms = market.get_time_us() / 1000;
     market.advance_time(Duration::from_secs(80));
     let (method, payload, handles) = ("withdraw".into(), encode_payload(&arguments).0.into(), Default::default());
     let mut command = Command::Call { target_slot: purse.value, method, payload, handles, is_urgent: false };
-    command.add_age(reported_age);
+    date_repeat(&mut command, time_ms);
     let call = market.submit_command(purse, command);
     market.wait_for_reply(call)
 }
 
 #[test]
 fn repeat_that_has_waited_in_its_client_beyond_the_retention_has_no_effect() {
-    assert_error(repeat_withdrawal_late(Duration::from_secs(80)), Status::Overloaded, "expired");
+    let result = repeat_withdrawal_late(|command, _| command.add_age(Duration::from_secs(80)));
+    assert_error(result, Status::Overloaded, "expired");
+}
+
+#[test]
+fn repeat_that_has_waited_in_a_socket_beyond_the_retention_has_no_effect() {
+    assert_error(repeat_withdrawal_late(Command::date_call), Status::Overloaded, "expired");
+    let result = repeat_withdrawal_late(|command, time_ms| command.date_call(time_ms + 3_600_000));
+    assert_error(result, Status::Overloaded, "expired");
+    let result = repeat_withdrawal_late(|command, time_ms| command.date_call(time_ms + 80_000));
+    assert!(result.is_ok(), "a call that is made after the retention has failed");
 }
 
 /// See `journal/bugs/delayed-call-outlasts-key.md`.
 #[test]
 #[should_panic(expected = "the repeat has paid again")]
-fn known_issue_repeat_that_has_waited_in_a_socket_beyond_the_retention_has_no_effect() {
-    assert!(repeat_withdrawal_late(Duration::ZERO).is_err(), "the repeat has paid again");
+fn known_issue_undated_repeat_that_has_waited_in_a_proxy_beyond_the_retention_has_no_effect() {
+    assert!(repeat_withdrawal_late(|_, _| {}).is_err(), "the repeat has paid again");
 }

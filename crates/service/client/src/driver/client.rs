@@ -67,6 +67,11 @@ impl Client {
         Ok(Self { shared: Shared::start(profile.addresses.clone(), connector, options) })
     }
 
+    /// Returns a lower bound of the cluster's Unix time in milliseconds, once a node has reported that.
+    pub fn get_cluster_time_ms(&self) -> Option<u64> {
+        self.shared.get_cluster_time_ms()
+    }
+
     pub fn request_timeout(&self) -> Duration {
         self.shared.options.request_timeout
     }

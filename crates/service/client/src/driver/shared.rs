@@ -139,6 +139,10 @@ impl Shared {
         result
     }
 
+    pub fn get_cluster_time_ms(&self) -> Option<u64> {
+        self.state.lock().endpoint.get_cluster_time_ms(Timestamp::ZERO + self.start_time.elapsed())
+    }
+
     /// Waits for `future` for at most `timeout`. `subject` completes "no answer from ...".
     pub async fn wait_for_answer<R>(
         &self,

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kenvat_protocol::Timestamp;
-use kenvat_protocol::session::Command;
+use kenvat_protocol::session::{Command, MIN_REPORTED_AGE};
 
 use super::SessionOptions;
 
@@ -17,8 +17,6 @@ const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
 const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
-/// A call that has waited for less than this is sent without its age.
-const MIN_REPORTED_AGE: Duration = Duration::from_secs(1);
 
 pub(super) struct PendingCommand<T> {
     command: Command,

@@ -10,6 +10,7 @@ use kenvat_protocol::session::SessionRequest;
 use kenvat_protocol::versions::{FORMAT_VERSION_5, FormatVersion, RELEASE_VERSIONS};
 use kenvat_protocol::{Timestamp, WorkerId};
 
+use super::cluster_time::ClusterTime;
 use super::link::SLOW_TRANSFER_TIMEOUT;
 use super::router::RequestRouter;
 use super::table::get_response_shard;
@@ -62,6 +63,7 @@ pub struct Endpoint<T> {
     answered_attempts: BTreeMap<WorkerId, u64>,
     /// The highest that a node has accepted, and so one that all nodes can read.
     format_version: FormatVersion,
+    cluster_time: ClusterTime,
     events: VecDeque<EndpointEvent<T>>,
 }
 
@@ -81,6 +83,7 @@ impl<T> Endpoint<T> {
             last_operator_request_id: 0,
             answered_attempts: BTreeMap::new(),
             format_version: RELEASE_VERSIONS.oldest,
+            cluster_time: ClusterTime::default(),
             events: VecDeque::new(),
         }
     }
@@ -131,6 +134,14 @@ impl<T> Endpoint<T> {
     /// `worker` is the one that the server's hello names.
     pub fn handle_link_opened(&mut self, link: LinkId, worker: WorkerId, now: Timestamp) {
         self.router.handle_link_opened(link, worker, now);
+        if self.format_version >= FORMAT_VERSION_5 && self.cluster_time.get_time_ms(now).is_none() {
+            self.router.send_to_worker(Some(worker), 0, &ClientRequest::GetTime(now.0), now);
+        }
+    }
+
+    /// Returns a lower bound of the cluster's time, if a node has reported that.
+    pub fn get_cluster_time_ms(&self, now: Timestamp) -> Option<u64> {
+        self.cluster_time.get_time_ms(now)
     }
 
     /// Reports a closed connection or a failed attempt.
@@ -195,10 +206,16 @@ impl<T> Endpoint<T> {
             self.router.rotate_route(shard, now);
         }
         while let Some((shard, mut request)) = self.sessions.poll_request() {
-            if self.format_version < FORMAT_VERSION_5
-                && let SessionRequest::Submit { command, .. } = &mut request
-            {
-                command.take_age();
+            let has_times = self.format_version >= FORMAT_VERSION_5;
+            if let SessionRequest::Submit { command, .. } = &mut request {
+                match self.cluster_time.get_time_ms(now) {
+                    _ if !has_times => _ = command.take_age_at(0),
+                    Some(now_ms) => command.date_call(now_ms),
+                    None => {}
+                }
+            }
+            if has_times && self.cluster_time.poll_request(now) {
+                self.router.send_to_shard(shard, &ClientRequest::GetTime(now.0), now);
             }
             self.router.send_to_shard(shard, &ClientRequest::Session { shard, request }, now);
         }
@@ -242,6 +259,9 @@ impl<T> Endpoint<T> {
                 self.router.handle_leader_change(shard, leader, term)
             }
             ClientResponse::Pong => {}
+            ClientResponse::Time { request_value, time_us } => {
+                self.cluster_time.record_reading(time_us, Timestamp(request_value), now)
+            }
             ClientResponse::ProtocolError { reason } => self.handle_protocol_error(link, reason, now),
         }
     }

@@ -3,6 +3,7 @@
 //! [`SessionTable`] implements the session protocol over any lossy transport. [`Endpoint`] adds the choice of
 //! connections, failure detection, operator requests and framing.
 
+mod cluster_time;
 mod column_gateways;
 mod commands;
 mod endpoint;

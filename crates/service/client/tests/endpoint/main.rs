@@ -722,3 +722,27 @@ fn released_session_delivers_its_numbered_commands_up_to_a_gap() {
     });
     assert_eq!(model.shard.list_executed_calls(), [0, 1, 2, 3]);
 }
+
+#[test]
+fn keyed_call_has_the_time_of_the_cluster() {
+    use kenvat_client::protocol::session::ClientHandle;
+
+    let mut model = Model::new(RoutingOptions::default(), 1);
+    model.client.record_format_version(kenvat_client::protocol::versions::FORMAT_VERSION_5);
+    let (mut model, session) = discover_nodes(model);
+    model.run_for_ms(3_000);
+    for (tag, method) in [(1, "transfer"), (2, "get_balance")] {
+        let (method, payload, handles) = (method.into(), Default::default(), Default::default());
+        model.submit_command(
+            session,
+            Command::Call { target_slot: 0, method, payload, handles, is_urgent: false },
+            tag,
+        );
+    }
+    let handles = model.intercept_commands().into_iter().map(|(_, request)| match request {
+        SessionRequest::Submit { command: Command::Call { handles, .. }, .. } => handles.to_vec(),
+        request => panic!("unexpected {request:?}"),
+    });
+    // The model's nodes report the time of the request, whose round trip takes 2 ms.
+    assert_eq!(Vec::from_iter(handles), [vec![ClientHandle::Time(model.now.0 / 1000 - 2)], vec![]]);
+}

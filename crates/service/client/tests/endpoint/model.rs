@@ -245,6 +245,7 @@ impl Model {
         };
         let response = match request {
             ClientRequest::Ping => ClientResponse::Pong,
+            ClientRequest::GetTime(request_value) => ClientResponse::Time { request_value, time_us: request_value },
             ClientRequest::ListNodes => ClientResponse::Nodes((1..=self.node_count).map(create_node).collect()),
             ClientRequest::Session { request, .. }
                 if self.leader.is_some() && !self.isolated_nodes.contains(&self.links[&link]) =>

@@ -32,13 +32,13 @@ use self::events::{
 pub use self::single_calls::run_single_call;
 use crate::SharedState;
 use crate::body::{RequestBody, build_json_response, wrap_json_text};
+use crate::call_times::CallTime;
 use crate::cluster::{CLUSTER_TIMEOUT, SessionLease};
 use crate::error::{ApiError, ApiResult, Outcome};
 use crate::extract::{Bearer, Checked};
 use crate::requester::Requester;
 
 const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
-const AGE: HeaderName = HeaderName::from_static("kenvat-age-ms");
 const IDEMPOTENCY_KEY_LENGTHS: RangeInclusive<usize> = 32..=255;
 /// The body is read before the shard has verified the token.
 const MAX_SETTINGS_BYTES: usize = 1 << 10;
@@ -61,7 +61,7 @@ pub struct SessionRequest {
     /// Whether a batch may be answered before its commands are admitted.
     is_pipelined: bool,
     /// How long its commands have waited in the client.
-    age: Duration,
+    call_time: CallTime,
 }
 
 #[derive(Default, Deserialize)]
@@ -113,9 +113,7 @@ impl FromRequestParts<SharedState> for SessionRequest {
             let message = format!("confirm_replies lists more than {MAX_CONFIRMED_REPLY_COUNT} indexes");
             return Err(ApiError::new_invalid_request(message));
         }
-        let age_ms = parts.headers.get(AGE).map_or(Some(0), |value| value.to_str().ok()?.parse().ok());
-        let age_ms =
-            age_ms.ok_or_else(|| ApiError::new_invalid_request("Kenvat-Age-Ms is not a number of milliseconds"))?;
+        let call_time = CallTime::from_request_parts(parts, state).await?;
         let (state, wait_duration) = (state.clone(), check_wait_ms(wait_ms)?);
         let Checked(Extension(requester)) = Checked::from_request_parts(parts, &state).await?;
         Ok(Self {
@@ -128,7 +126,7 @@ impl FromRequestParts<SharedState> for SessionRequest {
             after_index: after.max(confirm),
             wait_duration,
             is_pipelined: pipelined,
-            age: Duration::from_millis(age_ms),
+            call_time,
         })
     }
 }
@@ -344,7 +342,7 @@ pub async fn submit_call(
         let is_repeat = lease.session.is_submitted(sequence);
         // Only a report of the shard reveals that a command has no reply.
         let needs_report = matches!(command, Command::Drop { .. } | Command::Fence);
-        submit_commands(&lease.session, sequence, vec![command], request.age)?;
+        submit_commands(&lease.session, sequence, vec![command], request.call_time)?;
         if is_repeat {
             lease.session.synchronize().await?;
         } else if needs_report {
@@ -389,7 +387,7 @@ pub async fn submit_batch(request: SessionRequest, Extension(body): Extension<Re
     let serve_request = async |lease: SessionLease| {
         let (first_sequence, commands) = request.parse_body(body, parse_batch).await?;
         let needs_admission = !request.is_pipelined && !commands.is_empty();
-        let last_sequence = submit_commands(&lease.session, first_sequence, commands, request.age)?;
+        let last_sequence = submit_commands(&lease.session, first_sequence, commands, request.call_time)?;
         let session = &lease.session;
         let batch_arrived = lease.supersede_batches();
         let previous_answer_time = lease.get_last_answer_time();
@@ -465,10 +463,15 @@ pub async fn list_events(request: SessionRequest) -> ApiResult<Response> {
 }
 
 /// Sends the commands that are not known to be admitted, and returns the last sequence number.
-fn submit_commands(session: &Session, first_sequence: u64, commands: Vec<Command>, age: Duration) -> ApiResult<u64> {
+fn submit_commands(
+    session: &Session,
+    first_sequence: u64,
+    commands: Vec<Command>,
+    call_time: CallTime,
+) -> ApiResult<u64> {
     let last_sequence = first_sequence - 1 + commands.len() as u64;
     for (mut command, sequence) in commands.into_iter().zip(first_sequence..) {
-        command.add_age(age);
+        call_time.date_command(&mut command);
         // A refusal by this node's client is no reply, and earlier commands of the batch are already on their way.
         session.submit_numbered_command(sequence, command).map_err(|error| match error {
             ClientError::Rejected { message, .. } => {

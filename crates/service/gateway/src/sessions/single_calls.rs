@@ -12,6 +12,7 @@ use kenvat_client::json::{InputValue, decode_json_text, encode_json};
 use kenvat_client::names::{TOKEN_TARGET_NAME, list_named_references, resolve_name};
 use kenvat_client::{ClientError, Reference, Reply, Status, Token};
 use kenvat_protocol::Role;
+use kenvat_protocol::session::Command;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -21,6 +22,7 @@ use super::commands::check_tree_size;
 use super::{check_token_shard, check_wait_ms};
 use crate::SharedState;
 use crate::body::{RequestBody, build_json_response, parse_body};
+use crate::call_times::CallTime;
 use crate::cluster::CLUSTER_TIMEOUT;
 use crate::error::{ApiError, ApiResult, Outcome};
 use crate::extract::{Bearer, Checked};
@@ -66,6 +68,7 @@ pub async fn run_single_call(
     State(state): State<SharedState>,
     Bearer(token): Bearer<Token>,
     Checked(Query(CallQuery { wait_ms })): Checked<Query<CallQuery>>,
+    call_time: CallTime,
     Extension(requester): Extension<Requester>,
     Extension(body): Extension<RequestBody>,
 ) -> ApiResult<Response> {
@@ -94,7 +97,10 @@ pub async fn run_single_call(
     check_key(&target, &method, &arguments)?;
     let encode_arguments = move || encode_json(&arguments).map_err(ApiError::new_invalid_request);
     let arguments = state.conversions.run_conversion(party, size_bytes, encode_arguments).await?;
-    let reply = target.call(&method, arguments);
+    let (payload, handles) = (arguments.payload, arguments.handles);
+    let mut command = Command::Call { target_slot: target.slot(), method, payload, handles, is_urgent: false };
+    call_time.date_command(&mut command);
+    let reply = session.submit_command(command);
     // The closing of the session would discard a call that is not admitted, however often it is repeated.
     let Ok(reply) = timeout(wait_duration, reply).await else {
         _ = timeout(CLUSTER_TIMEOUT.saturating_sub(wait_duration), session.flush()).await;
