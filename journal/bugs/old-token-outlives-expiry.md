@@ -1,10 +1,12 @@
-# A token from before 0.4.0 stays listed after its expiry
+# A token from before 0.4.0 stayed listed after its expiry
 
-**Found by** an independent test of the update (`old_token_outlives_expiry`). **Open.**
+**Found by** an independent test of the update (`old_token_outlives_expiry`).
 
-**How it shows.** Its calls are refused, but it stays in `list_tokens`, and its sessions and the offers to them last until their idle timeout. Revoking it ends them.
+**How it showed.** Its calls were refused, but it stayed in `list_tokens`, and its sessions and the offers to them lasted until their idle timeout.
 
-**Cause.** Only a new token enters the index of expiries. A migration must scan each shard's tokens once, and unlist them at their homes without the
-serial number under which they are listed there, which the token's record lacks.
+**Cause.** Only a new token entered the index of expiries.
 
-**Test.** `known_issue_token_from_before_the_index_of_expiries_ends_at_its_expiry`.
+**Fix.** From format version 5 on, each shard scans its tokens once, and adds the missing ones to the index. Their records lack the serial number under which the home lists them, so the
+request to unlist one names its expiry instead. The home accepts that for a record of 0.3.0 or earlier, which a later export of the same hash would have replaced. Until the expiry, `list_tokens` shows none.
+
+**Test.** `token_from_before_the_index_of_expiries_ends_at_its_expiry`.

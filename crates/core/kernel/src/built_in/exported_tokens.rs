@@ -55,6 +55,9 @@ pub(super) fn create_duplicate_error(hash: TokenHash) -> Failure {
     Failure::new_invalid_argument(format!("token hash {} is already in use", hex::encode(hash.0)))
 }
 
+/// With a token's expiry, stands for its serial number in its home's list, which the token's shard does not know.
+pub const EXPIRY_SERIAL_FLAG: u64 = 1 << 63;
+
 /// Returns the message with which `shard` tells the home of `account` that a token has expired.
 pub fn create_unlist_message(shard: ShardId, account: AccountId, hash: TokenHash, serial: u64) -> Message {
     let request = PeerRequest::UnlistRefusedToken { account, hash, serial };
@@ -142,7 +145,11 @@ impl BuiltInObjects<'_, '_> {
     /// and exported again.
     pub(super) fn unlist_refused_token(&mut self, account: AccountId, hash: TokenHash, serial: u64) -> MethodResult {
         let token = self.read_record::<ExportedToken>(create_hash_key(EXPORTED_TOKENS, account.0, &hash.0))?;
-        if token.is_some_and(|token| token.serial == serial) {
+        let is_named = |token: ExportedToken| match serial.checked_sub(EXPIRY_SERIAL_FLAG) {
+            Some(expiry_us) => token.shard.is_none() || token.expiry_us == Some(expiry_us),
+            None => token.serial == serial,
+        };
+        if token.is_some_and(is_named) {
             let mut record = self.read_account(account)?;
             self.unlist_token(account, &mut record, hash)?;
         }

@@ -53,7 +53,7 @@ use serde::de::DeserializeOwned;
 
 use self::arguments::{Argument, ArgumentReader};
 pub use self::control_rotation::{LOSS_COUNT_KEY, write_control_revocation};
-pub use self::exported_tokens::create_unlist_message;
+pub use self::exported_tokens::{EXPIRY_SERIAL_FLAG, create_unlist_message};
 use self::peer::{Caller, Continuation, PeerRequest, PendingCall};
 pub use self::registry::{create_stale_shard_key, register_converted_ledger};
 pub use self::restored_tokens::write_token_revocations;

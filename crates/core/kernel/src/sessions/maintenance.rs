@@ -75,7 +75,8 @@ impl Sessions {
         if self.is_cleanup_due() {
             Timestamp::ZERO
         } else {
-            self.maintenance.next_sweep_step.min(self.token_expiries.next_step).min(self.idle_timeouts.next_step)
+            let next_token_step = self.token_expiries.next_step.min(self.token_expiries.next_scan_step);
+            self.maintenance.next_sweep_step.min(next_token_step).min(self.idle_timeouts.next_step)
         }
     }
 
@@ -92,6 +93,9 @@ impl Sessions {
             let has_written =
                 self.end_revoked_sessions(services, context)? | self.delete_ended_sessions(services, context)?;
             self.maintenance.cleanup_batch = has_written.then_some(services.gate.open_batch()).or(uncommitted_batch);
+        }
+        if self.token_expiries.next_scan_step <= now {
+            self.index_old_tokens(services, context)?;
         }
         if self.token_expiries.next_step <= now {
             self.delete_expired_tokens(services, context)?;

@@ -288,8 +288,7 @@ fn restore_revokes_the_tokens_but_keeps_the_wallet_and_its_spending() -> Result 
 }
 
 #[test]
-#[should_panic(expected = "the expired token is listed")]
-fn known_issue_token_from_before_the_index_of_expiries_ends_at_its_expiry() {
+fn token_from_before_the_index_of_expiries_ends_at_its_expiry() {
     let mut market = Market::default();
     let purse = market.open_ledger(UNITS).treasury;
     let token_count = count_tokens(&mut market);
