@@ -39,6 +39,7 @@ although the queues had room. An added shard first started from a snapshot like 
 
 A leader's crash late in an outage still lost its queue. A spool on disk would not survive a lost disk, and could fill one. Permanent queues on followers would triple the compression. So followers copy only on request.
 The leader asks when its *queue* waits, not when the archive lags: a lag can come from a lack of CPU time, which copies would make worse. Followers upload only into holes, so that a slow store gets no duplicates.
+Their copies are [also on disk](bugs/archive-gap-at-leader-change.md) now, because a restart of all replicas lost them.
 
 The search for a time first stopped at the next base with a later time. A unit test with clocks that had been a day ahead then got a cut from before the requested time.
 

@@ -18,7 +18,10 @@ cut, continues from its oldest stamp, and asks its followers for the segments in
 
 **Cost.** Under load, a long interval has more uploads, but never more than the default interval.
 
-**Limit.** The queues are in memory, so a restart of all three replicas during an outage of the store that outlasts their logs leaves a gap. A spool on disk was [rejected](../continuous-archive.md#uploads):
-`known_issue_restart_of_all_replicas_in_an_outage_of_the_store_leaves_no_gap`. A log that is [overwritten during a failover](overwritten-log-leaves-archive-gap.md) leaves one too.
+**A restart of all replicas.** The queues were in memory, so that left a gap during an outage of the store that had outlasted the logs. Followers now also write their copies to a spool in the data
+directory, and the next process uploads it. The two [objections](../continuous-archive.md#uploads) to a spool do not hold for this one: it is on two disks, and it is bounded like the copies. Pinning the logs instead
+would take ten times the space, and slow every start. A store that keeps up causes no write. Test: `restart_of_all_replicas_in_an_outage_of_the_store_leaves_no_gap`.
+
+A log that was [overwritten during a failover](overwritten-log-leaves-archive-gap.md) left a gap too.
 
 **Tests.** `failover_late_in_a_long_interval_leaves_no_gap`, `replacement_of_nodes_leaves_no_gap`, `shards_that_a_restored_cluster_adds_leave_no_gap`, `ends_a_cut_early_only_if_the_log_could_drop_its_start`.

@@ -96,7 +96,7 @@ impl CutStamp {
 pub struct ArchiveAssignment {
     pub settings: ArchiveSettings,
     pub led_shards: Vec<ShardId>,
-    /// The followed shards whose leaders wait for the store.
+    /// The followed shards whose leaders wait for the store, or that have no leader.
     pub copied_shards: Vec<ShardId>,
     pub admin_token_generation: u64,
 }

@@ -535,7 +535,7 @@ impl BackupStore {
     }
 
     /// Every write to the store. It makes one attempt without a timeout.
-    async fn write_object(&self, name: &str, contents: Bytes, mode: WriteMode) -> Result<(), Error> {
+    pub(crate) async fn write_object(&self, name: &str, contents: Bytes, mode: WriteMode) -> Result<(), Error> {
         self.check_simulated_outage()?;
         let objects = match (&self.writer, mode) {
             (Writer::Directory(writer), WriteMode::Paced) => {

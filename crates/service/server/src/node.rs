@@ -300,8 +300,8 @@ impl Node {
             monitor_mailboxes,
         )?;
         supervisor.spawn_thread("acceptor", || acceptor.run())?;
-        let archived_workers = mailboxes.clone();
-        supervisor.spawn_thread("archive", move || run_archiver(&archived_workers))?;
+        let (archived_workers, data_directory) = (mailboxes.clone(), self.config.get_data_directory()?.to_owned());
+        supervisor.spawn_thread("archive", move || run_archiver(&archived_workers, &data_directory))?;
         [CompileLane::Simple, CompileLane::Complex].into_iter().try_for_each(|lane| {
             let engine = self.engine.clone();
             supervisor.spawn_thread(&format!("compiler-{}", lane as u8), move || run_compile_jobs(&engine, lane))

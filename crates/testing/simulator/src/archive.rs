@@ -1,6 +1,7 @@
 //! Runs each worker's uploader against one store in memory, with outages, and checks the cuts that the store then has.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -49,6 +50,12 @@ impl ArchiveSource for WorkerSource<'_> {
     fn open_store(&self, _: &str) -> anyhow::Result<Rc<BackupStore>> {
         Ok(self.archive.store.clone())
     }
+
+    fn open_spool(&self) -> anyhow::Result<Rc<BackupStore>> {
+        let spools = &mut *self.archive.spools.borrow_mut();
+        let spool = spools.entry((self.node_index, self.worker_index));
+        Ok(spool.or_insert_with(|| Rc::new(BackupStore::new_in_memory())).clone())
+    }
 }
 
 pub struct SimulatedArchive<'a> {
@@ -56,6 +63,8 @@ pub struct SimulatedArchive<'a> {
     pub store: Rc<BackupStore>,
     /// Each process draws the size of its queue from these.
     pub queue_sizes_bytes: &'static [u32],
+    /// By the indexes of the node and the worker. No fault of a disk reaches them.
+    spools: RefCell<BTreeMap<(usize, usize), Rc<BackupStore>>>,
     is_started: Cell<bool>,
 }
 
@@ -66,7 +75,7 @@ fn describe_error(error: anyhow::Error) -> Violation {
 impl<'a> SimulatedArchive<'a> {
     pub fn new(simulation: &'a Simulation) -> Self {
         let (store, queue_sizes_bytes) = (Rc::new(BackupStore::new_in_memory()), &[1, 4 << 10, 1 << 20, 1 << 20]);
-        Self { simulation, store, queue_sizes_bytes, is_started: Cell::new(false) }
+        Self { simulation, store, queue_sizes_bytes, spools: RefCell::default(), is_started: Cell::new(false) }
     }
 
     /// Runs the nodes' uploaders beside `script`.

@@ -23,6 +23,10 @@ const BASE_READ_BYTES: usize = 256 << 10;
 const BASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// It outlasts a failover, and the time until the new leader's queue has waited.
 const COPY_LEASE: Duration = Duration::from_secs(5);
+/// The logs have the only copy of a segment until it is uploaded or copied. This outlasts its cut, a failover and the next reads.
+const MIN_LOG_AGE: Duration = Duration::from_secs(10);
+/// A replica whose shard has waited for this long copies its segments unasked, because other shards may overwrite the log.
+const UNASKED_COPY_DELAY: Duration = Duration::from_secs(2);
 const REPLICA_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -63,6 +67,7 @@ impl Worker {
     pub(super) fn handle_archive_tick(&mut self) {
         let (now, settings) = (self.clock.now, self.find_archive_settings());
         let settings = settings.map(|settings| (settings.id, settings.interval_s));
+        self.storage.set_min_log_age(if settings.is_some() { MIN_LOG_AGE } else { Duration::ZERO });
         let Archiving { id, shards, base_expiries, copy_expiries, stalls, .. } = &mut self.archiving;
         stalls.retain(|_, stall| now < stall.expiry);
         copy_expiries.retain(|_, expiry| now < *expiry);
@@ -85,6 +90,8 @@ impl Worker {
         if now >= self.archiving.next_replica_check {
             self.archiving.next_replica_check = now + REPLICA_CHECK_INTERVAL;
             let replicas = self.replicator.get_status();
+            let waiting_shards = self.replicator.list_waiting_shards(UNASKED_COPY_DELAY, now).into_iter();
+            waiting_shards.filter(|&shard| shard != ShardId::CONTROL).for_each(|shard| self.record_copy_request(shard));
             self.record_stalls(&replicas);
             self.end_cut_after_snapshot(&replicas);
         }

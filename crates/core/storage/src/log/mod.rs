@@ -8,6 +8,7 @@ mod scan;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 pub use block::{BLOCK_BYTES, read_payloads};
 use block::{PAYLOAD_BYTES, get_block_offset};
@@ -278,6 +279,12 @@ impl Log {
             (false, false) => options.max_log_bytes,
         };
         size_bytes > limit_bytes.min(2 * options.max_log_bytes) || self.is_damaged(self.first_segment)
+    }
+
+    /// Returns whether the first segment is intact, and was sealed less than `age` ago.
+    pub fn is_first_segment_younger(&self, age: Duration) -> bool {
+        let sealed_at = self.sealed_segments.front().and_then(|segment| segment.sealed_at);
+        self.now.zip(sealed_at).is_some_and(|(now, time)| now - time < age) && !self.is_damaged(self.first_segment)
     }
 
     /// Drops the first segment. The caller has already appended again whatever recovery needs from it.

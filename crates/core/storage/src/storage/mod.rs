@@ -63,7 +63,9 @@ pub struct Storage {
     prefetch_requests: VecDeque<prefetch::PrefetchRequest>,
     memtable_bytes: usize,
     snapshots: BTreeMap<SnapshotId, (Owner, LogPosition, Snapshot)>,
-    /// The part of the log that snapshots have pinned beyond the usual limits. It delays no commit.
+    /// See [`Self::set_min_log_age`].
+    min_log_age: Duration,
+    /// The part of the log that snapshots or `min_log_age` have pinned beyond the usual limits. It delays no commit.
     pinned_log_bytes: u64,
     installs: BTreeMap<ShardId, (Owner, Install)>,
     /// Merges between two steps. Each is much smaller than the one before it, and the last runs first.
@@ -136,6 +138,7 @@ impl Storage {
             prefetch_requests: VecDeque::new(),
             memtable_bytes: 0,
             snapshots: BTreeMap::new(),
+            min_log_age: Duration::ZERO,
             pinned_log_bytes: 0,
             installs: BTreeMap::new(),
             merges: Vec::new(),

@@ -1,5 +1,7 @@
 //! Frees the log's oldest segment. No peer's progress is consulted, and no replica has to be active.
 
+use std::time::Duration;
+
 use kenvat_protocol::ShardId;
 use kenvat_protocol::replica_storage::ReplicaStorage;
 use kenvat_protocol::state::StateError;
@@ -9,18 +11,27 @@ use super::Storage;
 /// The further log that a snapshot pins for each byte that has been read from it. A transfer keeps up with its worker's
 /// proposals, and the log also takes those of the two other leaders that place a replica here.
 const PINNED_BYTES_PER_SNAPSHOT_BYTE: u64 = 4;
-/// A snapshot pins that further log only while more than this fraction of the disk is available.
+/// That further log, or a young one, is pinned only while more than this fraction of the disk is available.
 const MIN_AVAILABLE_SPACE_DIVISOR: u64 = 4;
 
 impl Storage {
+    /// Keeps the segments of the last `age` whatever their size, while the disk has room.
+    pub fn set_min_log_age(&mut self, age: Duration) {
+        self.min_log_age = age;
+    }
+
     /// Truncates the segments that are due, and returns a replica that must be flushed before the next can be.
     pub(super) fn truncate_log(&mut self) -> Option<ShardId> {
         self.log.rotate_if_damaged();
         // When a snapshot ends, commits need not wait until the log that it has pinned is truncated.
         let allowance_bytes = self.pinned_log_bytes.max(self.get_pin_allowance_bytes().unwrap_or(0));
-        self.pinned_log_bytes =
-            allowance_bytes.min(self.log.get_sealed_bytes().saturating_sub(self.options.max_log_bytes));
+        let excess_bytes = self.log.get_sealed_bytes().saturating_sub(self.options.max_log_bytes);
+        self.pinned_log_bytes = allowance_bytes.min(excess_bytes);
         while self.is_truncation_due() {
+            if self.log.is_first_segment_younger(self.min_log_age) && self.has_room_for_pinned_log() {
+                self.pinned_log_bytes = excess_bytes;
+                break;
+            }
             let segment = self.log.first_segment();
             let dependents =
                 self.replicas.iter().filter(|(_, replica)| replica.has_entry_in_segment(replica.flushed, segment));
@@ -57,12 +68,12 @@ impl Storage {
             replica.is_some_and(|replica| replica.has_entry_in_segment(position, self.log.first_segment()))
         });
         let read_bytes = snapshots.map(|(_, _, snapshot)| snapshot.read_bytes).reduce(u64::saturating_add)?;
-        let has_room = || {
-            self.read_space()
-                .is_some_and(|space| space.available_bytes > space.total_bytes / MIN_AVAILABLE_SPACE_DIVISOR)
-        };
         let is_needed = self.log.get_size_bytes() > 2 * self.options.max_log_bytes;
-        Some(if is_needed && has_room() { PINNED_BYTES_PER_SNAPSHOT_BYTE * read_bytes } else { 0 })
+        Some(if is_needed && self.has_room_for_pinned_log() { PINNED_BYTES_PER_SNAPSHOT_BYTE * read_bytes } else { 0 })
+    }
+
+    fn has_room_for_pinned_log(&self) -> bool {
+        self.read_space().is_some_and(|space| space.available_bytes > space.total_bytes / MIN_AVAILABLE_SPACE_DIVISOR)
     }
 
     /// Returns the size of the records that truncation can only move. Without an allowance for them, a log that holds

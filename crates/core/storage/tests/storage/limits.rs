@@ -89,6 +89,24 @@ fn pins_the_log_for_as_long_as_a_large_snapshot_makes_progress_and_the_disk_has_
 }
 
 #[test]
+fn keeps_a_young_log_beyond_its_limit_while_the_disk_has_room() {
+    for (available_bytes, is_expected_kept) in [(1 << 30, true), (1 << 20, false)] {
+        let mut harness = Harness::new(0);
+        harness.file_system.set_reported_space(DiskSpace { available_bytes, total_bytes: 1 << 30 });
+        harness.storage.set_min_log_age(std::time::Duration::from_secs(10));
+        harness.run_ticks(1);
+        harness.commit_puts(SHARD, 0..3000);
+        harness.run_ticks(90);
+        let max_log_bytes = StorageOptions::for_simulation().max_log_bytes;
+        assert_eq!(get_metric(&harness.storage, "log_size_bytes") > 4 * max_log_bytes, is_expected_kept);
+        assert_eq!(harness.storage.get_replica(SHARD).compacted.index == 0, is_expected_kept);
+        harness.run_ticks(20);
+        assert!(get_metric(&harness.storage, "log_size_bytes") <= max_log_bytes);
+        assert_eq!(get_metric(&harness.storage, "storage_backpressure_ticks_total"), 0);
+    }
+}
+
+#[test]
 fn installs_nothing_from_a_malformed_snapshot() {
     let mut harness = Harness::new(0);
     harness.commit_puts(SHARD, 0..3);

@@ -8,6 +8,7 @@ mod objects;
 mod reader;
 mod retention;
 mod shard_uploader;
+mod spool;
 #[cfg(test)]
 mod tests;
 mod uploader;

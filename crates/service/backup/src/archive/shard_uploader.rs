@@ -1,6 +1,6 @@
 //! Archives one shard: it turns the committed log into segments, uploads them in order, and adds a base when one is due.
 //!
-//! It keeps nothing on disk. The store's listing says where to continue, and a full queue only stops the reads of the log. If
+//! A leader keeps nothing on disk. The store's listing says where to continue, and a full queue only stops the reads of the log. If
 //! the log is truncated meanwhile, the archive has a gap and continues from a new base.
 
 mod bases;
@@ -386,14 +386,19 @@ impl<'a, S: ArchiveSource> ShardUploader<'a, S> {
         end_index: u64,
     ) -> Result<QueuedSegment<'a>> {
         let segment = Segment { start, end, end_index, is_first, size_bytes: 0 };
-        let (codec, name, limits) = (codec.clone(), segment.get_name(self.shard), self.context.limits);
+        let (codec, name) = (codec.clone(), segment.get_name(self.shard));
         let encode = move || compact_batches(&batches, is_portable_key).map(|batch| codec.encode_object(&name, &batch));
         let mut contents = self.context.store.run_computation(encode).await?;
         contents.shrink_to_fit();
+        self.reserve_room(segment, contents.into()).await
+    }
+
+    async fn reserve_room(&self, segment: Segment, contents: Bytes) -> Result<QueuedSegment<'a>> {
+        let limits = self.context.limits;
         let counted_bytes = (contents.len() + size_of::<QueuedSegment<'_>>()).min(limits.max_queued_bytes as usize);
         let room = if self.role == UploaderRole::Leader { &limits.queued_bytes } else { &limits.copied_bytes };
         let permit = room.acquire_many(counted_bytes as u32).await?;
-        Ok((Segment { size_bytes: contents.len() as u64, ..segment }, contents.into(), permit))
+        Ok((Segment { size_bytes: contents.len() as u64, ..segment }, contents, permit))
     }
 
     async fn upload_segments(&self, mut queue: mpsc::UnboundedReceiver<QueuedSegment<'a>>) {

@@ -8,12 +8,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, join_all, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use kenvat_protocol::ShardId;
 use kenvat_protocol::archive::{ArchiveAssignment, ArchiveProgress, ShardLogs, UploaderRole};
 use tokio::sync::Semaphore;
 
+use super::layout::Segment;
 use super::shard_uploader::ShardUploader;
+use super::spool::Spool;
 use crate::BackupStore;
 
 /// How soon a new leader's uploader starts.
@@ -32,6 +35,9 @@ pub trait ArchiveSource {
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
 
     fn open_store(&self, location: &str) -> Result<Rc<BackupStore>>;
+
+    /// Opens a store on the owner's disk, which nothing else uses.
+    fn open_spool(&self) -> Result<Rc<BackupStore>>;
 }
 
 /// What all uploaders of one node share.
@@ -57,6 +63,8 @@ pub(super) struct UploadContext<'a, S> {
     pub source: &'a S,
     pub limits: &'a UploadLimits,
     pub store: Rc<BackupStore>,
+    /// `None` if the disk has refused it.
+    pub spool: Option<Spool>,
     pub assignment: RefCell<ArchiveAssignment>,
 }
 
@@ -66,6 +74,15 @@ impl<S: ArchiveSource> UploadContext<'_, S> {
             Either::Left((result, _)) => result,
             Either::Right(_) => Err(anyhow!("{} has not answered within {timeout:?}", self.store.location())),
         }
+    }
+
+    /// Uploads the copies that an earlier process has left.
+    async fn upload_spooled_segments(&self, segments: BTreeMap<ShardId, Vec<Segment>>) -> Infallible {
+        let upload_shard = async |(shard, segments)| {
+            ShardUploader::new(self, shard, UploaderRole::Follower).upload_spooled_copy(segments).await
+        };
+        join_all(segments.into_iter().map(&upload_shard)).await;
+        std::future::pending().await
     }
 
     /// Returns when the archive is stopped or replaced.
@@ -111,7 +128,17 @@ pub async fn run_uploader(source: &impl ArchiveSource, limits: &UploadLimits) ->
         if let Some(assignment) = source.call_logs(|logs| logs.get_archive_assignment()).await {
             match source.open_store(&assignment.settings.location) {
                 Ok(store) => {
-                    UploadContext { source, limits, store, assignment: assignment.into() }.upload_shards().await
+                    let result = async { Spool::open(source.open_spool()?, assignment.settings.id).await }.await;
+                    let result = result.inspect_err(|error| {
+                        tracing::warn!(
+                            error = format!("{error:#}"),
+                            "segments that wait for the archive stay in memory"
+                        )
+                    });
+                    let (spool, segments) = result.ok().unzip();
+                    let context = UploadContext { source, limits, store, spool, assignment: assignment.into() };
+                    let upload_spool = pin!(context.upload_spooled_segments(segments.unwrap_or_default()));
+                    select(pin!(context.upload_shards()), upload_spool).await;
                 }
                 Err(error) => {
                     let progress = ArchiveProgress { error: Some(format!("{error:#}")), ..ArchiveProgress::default() };

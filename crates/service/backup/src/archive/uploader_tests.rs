@@ -102,6 +102,10 @@ impl ArchiveSource for Fixture {
     fn open_store(&self, _: &str) -> Result<Rc<BackupStore>> {
         Ok(self.store.clone())
     }
+
+    fn open_spool(&self) -> Result<Rc<BackupStore>> {
+        Ok(Rc::new(BackupStore::new_in_memory()))
+    }
 }
 
 /// Runs `future`, which only waits for other futures of its own.

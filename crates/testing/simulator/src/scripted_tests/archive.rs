@@ -245,8 +245,7 @@ fn failover_late_in_a_long_interval_leaves_no_gap() {
 
 /// The load overwrites these logs within about 2 s. Whether one seed has a gap depends on its timing, so this runs several.
 #[test]
-#[should_panic(expected = "the archive has a gap")]
-fn known_issue_failover_leaves_no_gap_if_the_load_overwrites_the_logs_meanwhile() {
+fn failover_leaves_no_gap_if_the_load_overwrites_the_logs_meanwhile() {
     [2, 3, 5, 6, 7, 8].into_iter().for_each(|seed| restart_node_late_in_a_long_interval(seed, 1 << 20));
 }
 
@@ -415,8 +414,7 @@ fn two_crashes_in_an_outage_of_the_store_leave_no_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the archive has a gap")]
-fn known_issue_restart_of_all_replicas_in_an_outage_of_the_store_leaves_no_gap() {
+fn restart_of_all_replicas_in_an_outage_of_the_store_leaves_no_gap() {
     archive_without_gap(1, async |simulation, store| {
         store.simulate_outage(true);
         simulation.sleep(Duration::from_secs(30)).await;

@@ -64,7 +64,7 @@ impl<S: ArchiveSource> ShardUploader<'_, S> {
     }
 
     async fn write_base(&self, archive: &Archive<'_>, codec: &ObjectCodec) -> Result<()> {
-        let (&UploadContext { source, limits, ref store, ref assignment }, shard) = (self.context, self.shard);
+        let (&UploadContext { source, limits, ref store, ref assignment, .. }, shard) = (self.context, self.shard);
         let permit = limits.bases.acquire().await?;
         let (snapshot, stamp) = source.call_logs(move |logs| logs.open_base(shard)).await?;
         self.snapshot.set(Some(snapshot));
