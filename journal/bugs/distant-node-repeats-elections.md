@@ -1,10 +1,21 @@
-# Hand-overs to a distant node repeat without end
+# Hand-overs to a distant node repeated without end
 
-**Open.** Found by an independent test of replication (case `distant_node_repeats_elections`).
+**Found by** an independent test of replication (case `distant_node_repeats_elections`).
 
-**How it shows.** A node with a round trip of 300 ms or more restarts under load. The shards that prefer it then hold elections for ever.
+**How it showed.** A node with a round trip of 300 ms or more restarted under load. The shards that preferred it then held elections for ever.
 
-**Cause.** `HANDOVER_TIMEOUT` ignores the round trip. The leader appends its proposals before the successor's request for votes arrives, so the
-successor loses, but its term deposes the leader. `handover_backoff` ends with that leadership, so the next leader repeats the hand-over.
+**Cause.** `HANDOVER_TIMEOUT` ignored the round trip. The leader appended its proposals before the successor's request for votes arrived, so the
+successor lost, but its term deposed the leader. The next leader repeated the hand-over. From 500 ms on, the election's own timeout did the same.
 
-**Test.** `known_issue_leadership_settles_with_a_preferred_replica_at_350_ms`, with the control `leadership_settles_with_a_preferred_replica_at_100_ms`.
+| Option | Judgment |
+|---|---|
+| A backoff that outlasts the leadership | On paper: the elections only become rarer, and the placement is never reached. |
+| Treat a distant replica like a slow disk | On paper: a cluster whose zones are all distant could not move its leaders. |
+| Add the measured delays to both timeouts | Chosen |
+
+**Fix.** A leader times one acknowledgment of each follower at a time, and gives a hand-over three times that delay more. An election waits two round trips more. The rounds
+of fencing measure those, also in an idle group and without a new message.
+
+**Tests.** `leadership_settles_with_a_preferred_replica_at_350_ms` and `distant_preferred_replica_gets_the_leadership_and_keeps_it` failed before.
+
+**Cost.** A hand-over to a distant replica that fails holds the proposals back for longer.

@@ -12,6 +12,8 @@ The replicas took 2 s of a reachable peer without a report for an erased directo
 disk, or when it is declared lost. A fork between two logs keeps its rule, because the replicas compare those by themselves.
 
 **Cost.** An older copy of the witness's directory has the same disk id, so it no longer ends the stop; an empty directory does.
-A witness that restarts before its first heartbeat has arrived (about one tick after its first report) is still judged by the timeout.
 
 **Test.** `fork_of_a_peer_without_a_replica_lasts_until_its_disk_is_replaced`.
+
+**Without a heartbeat.** A witness that restarted within a tick of its first report had named no disk, and was still judged by the timeout. The report now carries the disk id, after the
+bytes that 0.4.0 reads. Found by reading; `fork_lasts_if_its_peer_restarts_directly_after_its_first_report` failed before.

@@ -10,8 +10,10 @@
 learners in the membership would change the format of every report.
 
 **Fix.** A leader with two voters makes a running former voter the transitional replica, and promotes it once it has caught up. That is safe only while no leader can have reported the move as complete, since the replica
-would then be erased. The leader's map may be too old to tell. So each replica notes the outgoing electors as it applies memberships, and forgets them at one that has reached its target.
+would then be erased. The leader's map may be too old to tell. So each membership entry lists the former electors since the last one that had reached its target.
 
 **Test.** `outgoing_voter_votes_again_after_a_restart_during_a_long_copy`. The model does not have the first of the two steps.
 
-**What remains.** That note is not stored, so a leader that has itself restarted since the demotion may lack it: `known_issue_outgoing_voter_votes_again_although_its_leader_has_restarted_too`.
+**A restarted leader.** At first each process kept that list in memory, so a leader that had restarted since the demotion lacked it. In the replica's metadata, a snapshot or an earlier release could
+leave it stale, which is unsafe. It follows the membership in the same value, where 0.4.0 ignores it, and erases it with its own next change.
+Test: `outgoing_voter_votes_again_although_its_leader_has_restarted_too`.

@@ -15,5 +15,6 @@ placement, so they cannot form a cycle.
 
 **Cost.** One more hand-over when the slow replica recovers.
 
-**Open.** If the disks of both followers are slow, the leader stays, because it does not know that its own node is excluded.
-`known_issue_excluded_leader_hands_over_although_all_disks_are_slow` shows that.
+**Two slow followers.** The leader stayed, because it did not know that its own node was excluded. The worker now tells replication. An excluded leader, or one whose own disk
+is slow, hands over to a slow replica if no earlier one is healthy, and the hand-over's timeout [allows for its syncs](distant-node-repeats-elections.md).
+Tests: `excluded_leader_hands_over_although_all_disks_are_slow`, which failed before, and `leader_with_the_only_fast_disk_hands_over_only_if_the_operator_excludes_it`.

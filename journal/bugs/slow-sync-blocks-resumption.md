@@ -1,11 +1,14 @@
-# One slow sync at a start cancels the resumption after a clean stop
+# One slow sync at a start cancelled the resumption after a clean stop
 
-**Open.** Found by an independent test of replication (case `slow_sync_blocks_resumption`).
+**Found by** an independent test of replication (case `slow_sync_blocks_resumption`).
 
-**How it shows.** After a clean stop one node stays away, and another's disk stalls for some seconds while a third starts. The shards that the
-starting node shares with the absent one wait for that node or an operator.
+**How it showed.** After a clean stop one node stayed away, and another's disk stalled for some seconds while a third started. The shards that the
+starting node shared with the absent one waited for that node or an operator.
 
-**Cause.** The stalled peer's report makes the starting process request `ResumeRequest::UnsyncedPeer`. `ResumePermit::handle_request` records that
-without the epoch of the clean stop, and ignores the same process's later `CleanStop`. A fix changes a safety rule, and needs the model of resumptions.
+**Cause.** The stalled peer's report made the starting process request `ResumeRequest::UnsyncedPeer`. The permit then forgot which process it had recorded
+before, so it could not judge the same process's later `CleanStop`. An operator's request had the same effect.
 
-**Test.** `known_issue_late_replica_resumes_although_a_disk_of_another_shard_has_stalled`, with the control `late_replica_resumes_after_a_clean_stop`.
+**Fix.** The permit stores the earliest stop from which its process may resume, which is the previously recorded process. The order of a process's requests no longer matters.
+The encoding is the same. Release 0.4.0 accepts only a stop with exactly the stored epoch, which is safe too.
+
+**Tests.** `late_replica_resumes_although_a_disk_of_another_shard_has_stalled` failed before. The model of resumptions runs the permit's own code.

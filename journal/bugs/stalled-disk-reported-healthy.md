@@ -16,5 +16,7 @@ failed before. `voter_that_acknowledges_slowly_or_is_idle_is_not_reported_as_lag
 
 **Cost.** During such a stall `status` exits with 1, and a load balancer drops the node.
 
-**Limits.** A hang shows only once something is written. A shard whose commits wait for a lagging voter counts as degraded, not as unavailable.
-`known_issue_idle_node_whose_disk_hangs_is_not_ready` shows the first limit.
+**An idle disk.** A hang showed only once something was written. A worker that has written nothing for 10 s now writes an empty frame, so it shows within 15 s. That costs 35 MB
+a day, within the log's limits. Test: `idle_node_whose_disk_hangs_is_not_ready`.
+
+**Limit.** A shard whose commits wait for a lagging voter counts as degraded, not as unavailable.

@@ -102,23 +102,27 @@ pub enum ResumeRequest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ResumePermit {
     process_epoch: u64,
-    clean_stop_epoch: Option<u64>,
+    /// That process may resume from a clean stop of this epoch or a later one. Release 0.4.0 accepts only this one.
+    min_stop_epoch: Option<u64>,
 }
 
 impl ResumePermit {
+    /// Only the first request of a process changes the permit, so that must also cover the later ones.
     pub fn handle_request(&mut self, process_epoch: u64, request: ResumeRequest) {
-        let clean_stop_epoch = match request {
-            ResumeRequest::CleanStop { epoch } => Some(epoch),
-            ResumeRequest::UnsyncedPeer | ResumeRequest::Operator => None,
+        let min_stop_epoch = match request {
+            ResumeRequest::CleanStop { epoch } => epoch,
+            ResumeRequest::UnsyncedPeer | ResumeRequest::Operator => self.process_epoch,
         };
-        if process_epoch > self.process_epoch && clean_stop_epoch.is_none_or(|epoch| epoch >= self.process_epoch) {
-            *self = Self { process_epoch, clean_stop_epoch };
+        if process_epoch > self.process_epoch && min_stop_epoch >= self.process_epoch {
+            *self = Self { process_epoch, min_stop_epoch: Some(min_stop_epoch) };
         }
     }
 
     pub fn covers(self, process_epoch: u64, request: ResumeRequest) -> bool {
         match request {
-            ResumeRequest::CleanStop { epoch } => self == Self { process_epoch, clean_stop_epoch: Some(epoch) },
+            ResumeRequest::CleanStop { epoch } => {
+                self.process_epoch == process_epoch && self.min_stop_epoch.is_some_and(|min_epoch| epoch >= min_epoch)
+            }
             ResumeRequest::UnsyncedPeer | ResumeRequest::Operator => self.process_epoch >= process_epoch,
         }
     }

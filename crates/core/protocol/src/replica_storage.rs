@@ -57,6 +57,9 @@ pub trait ReplicaStorage {
 
     fn save_metadata(&mut self, shard: ShardId, metadata: Bytes) -> WriteSequence;
 
+    /// Makes a write that changes nothing.
+    fn write_probe(&mut self) -> WriteSequence;
+
     /// Returns the last write that survives a power loss.
     fn get_durable_sequence(&self) -> WriteSequence;
 

@@ -24,6 +24,10 @@ pub struct WorkerState {
     pub id: WorkerId,
     pub options: ReplicationOptions,
     pub eligibility: LeaderEligibility,
+    /// Whether it is shutting down or its kernels have stalled. Any successor is then better, which is not so for a stalled disk.
+    pub is_stopping: bool,
+    /// Whether the operator wants its node to lead nothing.
+    pub is_excluded: bool,
     pub peers: Peers,
     pub topology: Topology,
     pub fencing: Fencing,
@@ -50,6 +54,8 @@ impl WorkerState {
         Self {
             id,
             eligibility: LeaderEligibility::Healthy,
+            is_stopping: false,
+            is_excluded: false,
             peers: Peers::new(options.election_timeout),
             topology: Topology::default(),
             fencing: Fencing::new(id, incarnation, record),

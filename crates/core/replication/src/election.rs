@@ -7,7 +7,7 @@ use kenvat_protocol::{Timestamp, WorkerId};
 use rand::Rng;
 
 use crate::consensus::{Consensus, StateRole};
-use crate::context::Context;
+use crate::context::{Context, WorkerState};
 use crate::log::ReplicaLog;
 use crate::message::LeaderEligibility;
 
@@ -53,10 +53,18 @@ impl Election {
         context.set_timer(deadline);
     }
 
-    /// Gives a candidate time to win. The time grows with the terms that had no leader, to outlast slow syncs.
+    /// Gives a candidate time to win: the election timeout, and twice the known delays of the own disk and of the voters' links.
+    /// The time doubles with every third term that had no leader, or with each one while a voter reports a slow disk.
     pub fn await_result(&mut self, log: &ReplicaLog, context: &mut Context) {
+        let WorkerState { options, peers, fencing, disk, .. } = &*context.worker;
+        let voters = log.membership().voters.iter().copied().filter(|&voter| peers.is_reachable(voter));
+        let tick_count = voters.clone().map(|voter| fencing.continuity.count_round_trip_ticks(voter)).max();
+        let known_delay = disk.get_last_write_duration() + options.tick_interval * tick_count.unwrap_or(0);
+        let has_slow_voter = voters.clone().any(|voter| peers.get_eligibility(voter) != LeaderEligibility::Healthy);
         let failed_term_count = log.hard_state().term.saturating_sub(log.last().term);
-        self.delay_campaign(context.worker.options.election_timeout * (1 << (failed_term_count / 3).min(3)), context);
+        let exponent = if has_slow_voter { failed_term_count.saturating_sub(1) } else { failed_term_count / 3 };
+        let delay = options.election_timeout * (1 << exponent.min(4)) + 2 * known_delay.min(options.demotion_timeout);
+        self.delay_campaign(delay, context);
         self.is_awaiting_result = true;
     }
 

@@ -30,6 +30,9 @@ pub struct Follower {
     pub is_probe_due: bool,
     /// The time for which the leader has expected a response and received none.
     unanswered_duration: Duration,
+    /// The index whose acknowledgment is being timed, and the whole ticks since the first one that found it unacknowledged.
+    timed_append: Option<(u64, Duration)>,
+    last_acknowledgment_delay: Duration,
     pub has_responded_since_tick: bool,
     /// Whether some voter was unreachable for it at its last acknowledgment.
     pub misses_voter: bool,
@@ -55,6 +58,8 @@ impl Follower {
             is_reachable: true,
             is_probe_due: true,
             unanswered_duration: Duration::ZERO,
+            timed_append: None,
+            last_acknowledgment_delay: Duration::ZERO,
             has_responded_since_tick: false,
             misses_voter: false,
             in_sync_duration: Duration::ZERO,
@@ -142,6 +147,7 @@ impl Follower {
         let flush_delay = COMMIT_FLUSH_DELAY.min(context.worker.options.demotion_timeout / 2);
         self.is_probe_due |= self.unanswered_duration >= if is_acknowledged { flush_delay } else { PROBE_DELAY };
         self.has_responded_since_tick = false;
+        self.time_acknowledgment(progress, log, tick_interval);
         self.handover_backoff = self.handover_backoff.saturating_sub(tick_interval);
         let health = self.get_health(progress, log, context);
         self.return_index = self.return_index.or(Some(log.commit_index())).filter(|_| health != MemberHealth::Silent);
@@ -150,6 +156,24 @@ impl Follower {
             if is_in_sync { self.in_sync_duration.saturating_add(tick_interval) } else { Duration::ZERO };
         self.out_of_sync_duration =
             if is_in_sync { Duration::ZERO } else { self.out_of_sync_duration.saturating_add(tick_interval) };
+    }
+
+    fn time_acknowledgment(&mut self, progress: &Progress, log: &ReplicaLog, tick_interval: Duration) {
+        if let Some((_, delay)) = self.timed_append.take_if(|(index, _)| *index <= progress.matched) {
+            self.last_acknowledgment_delay = delay;
+        }
+        // A probe has no known end, so any progress answers it.
+        let index =
+            if progress.state == ProgressState::Replicate { progress.next_idx - 1 } else { progress.matched + 1 };
+        let next_append = (progress.matched + 1..=log.last().index).contains(&index).then_some((index, Duration::ZERO));
+        let timed_append = self.timed_append.map(|(index, delay)| (index, delay + tick_interval));
+        self.timed_append = timed_append.or(next_append).filter(|_| self.is_reachable);
+    }
+
+    /// Returns the time that its link and its disk take for an append. It is zero below one tick.
+    pub fn get_acknowledgment_delay(&self) -> Duration {
+        let current_delay = self.timed_append.map_or(Duration::ZERO, |(_, delay)| delay);
+        self.last_acknowledgment_delay.max(current_delay).min(CATCH_UP_TIMEOUT)
     }
 
     pub fn is_catch_up_overdue(&self, progress: &Progress, log: &ReplicaLog) -> bool {

@@ -38,19 +38,27 @@ impl Forks {
 
     /// Records a fork that this replica has found, and tells `peer`, which may not find it by itself.
     pub fn report_fork(&mut self, peer: WorkerId, peer_last: LogPosition, log: &mut ReplicaLog, context: &mut Context) {
-        self.record_fork(peer, peer_last, log, context);
-        context.send_message(peer, GroupMessage::Fork { last: log.last() });
+        self.record_fork(peer, peer_last, None, log, context);
+        context.send_message(peer, GroupMessage::Fork { last: log.last(), map_disk: None });
     }
 
-    pub fn record_fork(&mut self, peer: WorkerId, peer_last: LogPosition, log: &mut ReplicaLog, context: &mut Context) {
+    pub fn record_fork(
+        &mut self,
+        peer: WorkerId,
+        peer_last: LogPosition,
+        map_disk: Option<DiskId>,
+        log: &mut ReplicaLog,
+        context: &mut Context,
+    ) {
         if self.peers.insert(peer, FORK_TIMEOUT).is_none() {
             let (shard, last) = (context.shard, log.last());
             tracing::error!(%shard, %peer, ?last, ?peer_last, "the replica stops, because a peer has another history");
             context.worker.counters.forks += 1;
         }
         let stored_disk = log.forked_peers().get(&peer).copied();
-        let is_map_fork = peer_last == LogPosition::default();
-        let disk = context.worker.peers.get_disk_id(peer).filter(|_| is_map_fork).or(stored_disk.flatten());
+        // Release 0.4.0 names the disk of its map only in its heartbeats.
+        let heartbeat_disk = context.worker.peers.get_disk_id(peer).filter(|_| peer_last == LogPosition::default());
+        let disk = map_disk.or(heartbeat_disk).or(stored_disk.flatten());
         if stored_disk != Some(disk) {
             let mut forked_peers = log.forked_peers().clone();
             forked_peers.insert(peer, disk);

@@ -34,6 +34,44 @@ pub struct Replacement {
     pub outgoing: WorkerId,
 }
 
+/// The stored form of a membership.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MembershipRecord {
+    pub membership: Membership,
+    /// The replicas that are no electors, but have been since the last membership that had reached its target. The control group
+    /// keeps them placed, because no leader can have reported the end of their move. Release 0.4.0 ignores the list, and writes none.
+    pub former_voters: WorkerList,
+}
+
+impl MembershipRecord {
+    /// Returns the record of the membership `next`, which follows this one.
+    pub fn create_next(&self, next: Membership) -> Self {
+        let voters = self.former_voters.iter().copied().chain(self.membership.electors());
+        let is_former = |&id: &WorkerId| !next.is_target_reached() && next.electors().all(|elector| elector != id);
+        Self { former_voters: voters.filter(is_former).collect(), membership: next }
+    }
+
+    /// Omits the absent fields at the end, so that the replicas of a new group write the same first entry in every release.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut encoded = encode_value(&(&self.membership, &self.former_voters));
+        if self.former_voters.is_empty() {
+            encoded.truncate(encoded.len() - 1 - usize::from(self.membership.replacement.is_none()));
+        }
+        encoded
+    }
+
+    pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(encoded);
+        let (voters, transitional, target, placement_version) = reader.read_value()?;
+        let replacement = if reader.is_empty() { None } else { reader.read_value()? };
+        let former_voters = if reader.is_empty() { WorkerList::new() } else { reader.read_value()? };
+        Ok(Self {
+            membership: Membership { voters, transitional, target, placement_version, replacement },
+            former_voters,
+        })
+    }
+}
+
 /// What a leader knows about a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemberHealth {
@@ -49,20 +87,6 @@ impl Membership {
     pub fn from_placement(placement: &Placement) -> Self {
         let target = WorkerList::from_slice(&placement.replicas);
         Self { voters: target.clone(), target, placement_version: placement.version, ..Self::default() }
-    }
-
-    /// Omits an absent `replacement`, so that the replicas of a new group write the same first entry in every release.
-    pub fn encode_stored(&self) -> Vec<u8> {
-        let mut encoded = encode_value(self);
-        encoded.truncate(encoded.len() - usize::from(self.replacement.is_none()));
-        encoded
-    }
-
-    pub fn decode_stored(encoded: &[u8]) -> Result<Self, DecodeError> {
-        let mut reader = Reader::new(encoded);
-        let (voters, transitional, target, placement_version) = reader.read_value()?;
-        let replacement = if reader.is_empty() { None } else { reader.read_value()? };
-        Ok(Self { voters, transitional, target, placement_version, replacement })
     }
 
     /// Returns the voters and the transitional replica: all that may be part of a quorum.

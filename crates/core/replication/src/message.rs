@@ -78,6 +78,9 @@ pub enum GroupMessage {
     /// The sender's log, which ends at `last`, and the recipient's contradict each other.
     Fork {
         last: LogPosition,
+        /// The sender's disk, if its evidence is the cluster map on that. It follows the header, where 0.4.0 ignores it.
+        #[serde(skip)]
+        map_disk: Option<DiskId>,
     },
     Fetch {
         request: Fetch,
@@ -266,6 +269,7 @@ impl Message {
                 }
             }
             Self::Group(_, GroupMessage::Chunk(chunk)) => parts.push(&chunk.data),
+            Self::Group(_, GroupMessage::Fork { map_disk: Some(disk), .. }) => write_value(header, disk),
             _ => {}
         }
         parts[0] = header;
@@ -289,6 +293,7 @@ impl Message {
                 segment.decode_entries(input, &mut reader)?;
             }
             GroupMessage::Chunk(chunk) => chunk.data = input.slice_ref(reader.remaining()),
+            GroupMessage::Fork { map_disk, .. } if !reader.is_empty() => *map_disk = Some(reader.read_value()?),
             _ => {}
         }
         Ok((stamp, message))

@@ -16,7 +16,7 @@ use crate::fencing::{Epoch, EpochList};
 use crate::forks::Forks;
 use crate::lineage::{Comparison, Evidence};
 use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
-use crate::membership::{MIN_VOTER_COUNT, Membership, WorkerList};
+use crate::membership::{MIN_VOTER_COUNT, Membership, MembershipRecord, WorkerList};
 use crate::message::{EntryChecksum, Fetch, GroupMessage, LogSegment};
 use crate::rejoin_rule::{RejoinStep, Report, decide_rejoin_step};
 use crate::resume_rule::{Attestation, decide_resume_step};
@@ -325,7 +325,11 @@ impl Rejoin {
             RejoinStep::Form if context.storage.may_have_kept_entries(context.shard) => {}
             RejoinStep::Form => {
                 let position = LogPosition { term: 1, index: 1 };
-                let data = encode_membership(&Membership::from_placement(placement), &EpochList::new());
+                let record = MembershipRecord {
+                    membership: Membership::from_placement(placement),
+                    former_voters: WorkerList::new(),
+                };
+                let data = encode_membership(&record, &EpochList::new());
                 log.adopt_term(position.term.max(log.hard_state().term), context);
                 log.append_entries(&[LogEntry { position, kind: MEMBERSHIP_KIND, data }], context)?;
                 log.mark_complete(context);

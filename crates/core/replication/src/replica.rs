@@ -160,8 +160,8 @@ impl Replica {
                 }
             }
             (GroupMessage::Compare { .. } | GroupMessage::Compared { .. }, _) => {}
-            (GroupMessage::Fork { last }, _) => {
-                self.forks.record_fork(from, last, &mut self.log, context);
+            (GroupMessage::Fork { last, map_disk }, _) => {
+                self.forks.record_fork(from, last, map_disk, &mut self.log, context);
                 self.stop_for_fork(from, context);
             }
             (GroupMessage::Query { nonce, claim, disk, evidence }, _) => {

@@ -187,8 +187,9 @@ impl Replicator {
 
     /// Stops the replica of `shard` on `peer`, whose group lacks entries that this worker knows to be committed, although it may
     /// have no replica. Repeat the call at every tick. The effect lasts until this worker runs on another disk, or is declared lost.
-    pub fn report_fork(&mut self, shard: ShardId, peer: WorkerId) {
-        let message = Message::Group(shard, GroupMessage::Fork { last: LogPosition::default() });
+    pub fn report_fork(&mut self, shard: ShardId, peer: WorkerId, storage: &dyn ReplicaStorage) {
+        let fork = GroupMessage::Fork { last: LogPosition::default(), map_disk: Some(storage.get_disk_id()) };
+        let message = Message::Group(shard, fork);
         self.worker.outbox.push((peer, message, Urgency::Immediate));
     }
 
@@ -258,6 +259,11 @@ impl Replicator {
     /// While `is_degraded`, this worker leads only groups that have no more eligible replica in sync.
     pub fn set_node_degraded(&mut self, is_degraded: bool) {
         self.is_node_degraded = is_degraded;
+    }
+
+    /// While `is_excluded`, this worker hands its leaderships to earlier replicas of their placements even if those have slow disks.
+    pub fn set_leader_excluded(&mut self, is_excluded: bool) {
+        self.worker.is_excluded = is_excluded;
     }
 
     /// While `are_stalled`, this worker hands over all leaderships, as with a stalled disk.
@@ -382,7 +388,7 @@ impl Replicator {
 
     /// Hands over all leaderships.
     pub fn begin_shutdown(&mut self) {
-        self.is_shutting_down = true;
+        (self.is_shutting_down, self.worker.is_stopping) = (true, true);
         self.set_eligibility(LeaderEligibility::Resigning);
     }
 
@@ -506,12 +512,17 @@ impl Replicator {
         self.worker.peers.handle_tick(tick_interval);
         self.worker.fencing.handle_tick(tick_interval, now);
         let disk_eligibility = self.worker.disk.handle_tick(tick_interval);
+        // A worker that receives a snapshot is neither idle nor ready.
+        if self.worker.disk.is_probe_due() && self.worker.download_queue.is_empty() {
+            self.worker.disk.record_write(ShardId::CONTROL, storage.write_probe());
+        }
         if !self.is_shutting_down {
             let node_eligibility = match (self.are_kernels_stalled, self.is_node_degraded) {
                 (true, _) => LeaderEligibility::Resigning,
                 (false, true) => LeaderEligibility::Degraded,
                 (false, false) => LeaderEligibility::Healthy,
             };
+            self.worker.is_stopping = self.are_kernels_stalled;
             self.set_eligibility(disk_eligibility.max(node_eligibility));
         }
         while let Some(shard) = self.active_shards.pop() {

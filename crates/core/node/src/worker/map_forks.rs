@@ -123,7 +123,7 @@ impl Worker {
         for &(shard, peer) in self.map_forks.refused_correction.iter().flat_map(|refusal| &refusal.rolled_back_replicas)
         {
             if peer != self.id {
-                self.replicator.report_fork(shard, peer);
+                self.replicator.report_fork(shard, peer, &self.storage);
             }
         }
     }

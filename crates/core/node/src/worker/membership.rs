@@ -193,6 +193,7 @@ impl Worker {
         self.runtime.set_format_version(map.formats.active);
         self.replicator
             .set_resume_permit(map.get_node(self.id.node()).map(|node| node.resume_permit).unwrap_or_default());
+        self.replicator.set_leader_excluded(map.get_leader_exclusion(self.id.node()).is_some());
         self.replicator.set_topology(Topology::new(&map));
         let was_slow = self.router.is_slow();
         self.router.set_map(map);

@@ -54,6 +54,8 @@ pub struct Continuity {
 #[derive(Default)]
 struct PeerHistory {
     own_round: u64,
+    /// The ticks of the current own round, and of the two before it.
+    round_tick_counts: [u32; 3],
     /// The other fields describe this process of the peer.
     epoch: Epoch,
     highest_round: u64,
@@ -90,7 +92,16 @@ impl Continuity {
         let peer = self.peers.entry(from).or_default();
         if round == peer.own_round {
             peer.own_round += 1;
+            peer.round_tick_counts.rotate_right(1);
+            peer.round_tick_counts[0] = 0;
         }
+    }
+
+    /// Returns a lower bound of the round trip to `peer`, in ticks. A round also waits for one heartbeat of each side, and one
+    /// long round may have been an outage.
+    pub fn count_round_trip_ticks(&self, peer: WorkerId) -> u32 {
+        let [_, last_count, previous_count] = self.peers.get(&peer).map_or([0; 3], |peer| peer.round_tick_counts);
+        last_count.min(previous_count).saturating_sub(2)
     }
 
     pub fn handle_link_opened(&mut self, peer: WorkerId) {
@@ -140,6 +151,7 @@ impl Continuity {
     pub fn handle_tick(&mut self, now: Timestamp) -> bool {
         let now_ms = to_milliseconds(now);
         for peer in self.peers.values_mut() {
+            peer.round_tick_counts[0] = peer.round_tick_counts[0].saturating_add(1);
             let [current_time_ms, previous_time_ms] = peer.recent_times_ms;
             peer.recent_times_ms = [None, current_time_ms];
             if let Some(offset_ms) = previous_time_ms.map(|time_ms| now_ms - time_ms)

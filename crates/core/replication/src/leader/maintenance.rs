@@ -10,16 +10,18 @@ use kenvat_protocol::state::StateError;
 use super::Leader;
 use crate::Event;
 use crate::consensus::Consensus;
-use crate::context::Context;
+use crate::context::{Context, WorkerState};
 use crate::follower::{Follower, LAGGING_TIMEOUT};
 use crate::log::{MEMBERSHIP_KIND, ReplicaLog, encode_membership};
 use crate::membership::{MIN_VOTER_COUNT, MemberHealth, Membership};
 use crate::message::LeaderEligibility;
 
-/// The time after which a leader abandons a hand-over and appends its proposals again, besides the time for syncs.
+/// The time after which a leader abandons a hand-over and appends its proposals again, besides the successor's delays.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(300);
 /// Before it requests votes, a successor completes the sync in progress, one for the last entries and one for its vote.
 const HANDOVER_SYNC_COUNT: u32 = 3;
+/// A leader with a stalled disk hands over to a slow follower once its oldest write is this many times as old as that one's delay.
+const STALLED_DISK_DELAY_FACTOR: u32 = 4;
 /// After a failed hand-over, its successor waits this many times `handover_delay`.
 const HANDOVER_BACKOFF_FACTOR: u32 = 3;
 /// The period of [`Event::SuccessorChosen`]. A confirmation lasts for two.
@@ -96,10 +98,8 @@ impl Leader {
             }
             let position = consensus.append_entry(context);
             let epochs = context.worker.fencing.list_epochs(membership.members());
-            log.append_entries(
-                &[LogEntry { position, kind: MEMBERSHIP_KIND, data: encode_membership(&membership, &epochs) }],
-                context,
-            )?;
+            let data = encode_membership(&log.membership_record().create_next(membership.clone()), &epochs);
+            log.append_entries(&[LogEntry { position, kind: MEMBERSHIP_KIND, data }], context)?;
             consensus.set_membership(&membership);
             self.update_followers(consensus, log, context);
             context.worker.counters.membership_changes += 1;
@@ -107,7 +107,7 @@ impl Leader {
             && self.is_handover_due(successor, log, context)
         {
             tracing::info!(shard = %context.shard, %successor, "handing over leadership");
-            let remaining_duration = self.compute_handover_timeout(log, context);
+            let remaining_duration = self.compute_handover_timeout(successor, context);
             self.handover = Some(Handover { successor, is_request_due: true, remaining_duration });
             context.worker.has_started_handover = true;
             context.worker.counters.handovers += 1;
@@ -115,12 +115,11 @@ impl Leader {
         Ok(())
     }
 
-    /// An outgoing leader allows for the syncs, because its move would never end on slow disks. Any other can stay.
-    fn compute_handover_timeout(&self, log: &ReplicaLog, context: &Context) -> Duration {
-        if !is_replaced(log.membership(), context.worker.id) {
-            return HANDOVER_TIMEOUT;
-        }
-        HANDOVER_TIMEOUT + (self.commit_latency * HANDOVER_SYNC_COUNT).min(context.worker.options.demotion_timeout)
+    /// A campaign that follows the timeout loses, but deposes this leader, whose successor would repeat the hand-over.
+    fn compute_handover_timeout(&mut self, successor: WorkerId, context: &Context) -> Duration {
+        let follower = self.find_follower(successor).expect("a successor is a follower");
+        let delay = follower.get_acknowledgment_delay().max(self.commit_latency);
+        HANDOVER_TIMEOUT + delay.min(context.worker.options.demotion_timeout) * HANDOVER_SYNC_COUNT
     }
 
     fn plan_membership(
@@ -151,7 +150,8 @@ impl Leader {
             let peers = &context.worker.peers;
             let is_running =
                 |&&voter: &&WorkerId| peers.is_reachable(voter) && peers.get_silent_duration(voter) < LAGGING_TIMEOUT;
-            let voters = log.former_voters().iter().filter(|voter| placement.outgoing.contains(voter));
+            let voters =
+                log.membership_record().former_voters.iter().filter(|voter| placement.outgoing.contains(voter));
             voters.filter(is_running).find_map(|&voter| membership.plan_return(voter, id, get_health, get_domain))
         };
         let next = (membership.adopt_placement(placement))
@@ -193,7 +193,8 @@ impl Leader {
         let (worker, follower) = (&context.worker, self.find_follower(successor).expect("a successor is a follower"));
         let is_prepared = !follower.confirmation_lifetime.is_zero()
             || follower.preparation_duration >= worker.options.preparation_timeout;
-        let is_stable = follower.in_sync_duration >= worker.options.handover_delay;
+        let is_stable = follower.in_sync_duration >= worker.options.handover_delay
+            || worker.is_excluded && worker.peers.get_eligibility(successor) == LeaderEligibility::SlowDisk;
         worker.eligibility == LeaderEligibility::Resigning
             || worker.eligibility == LeaderEligibility::Degraded
                 && (is_prepared || follower.preparation_duration >= PREPARATION_INTERVAL)
@@ -212,9 +213,14 @@ impl Leader {
                 && follower.get_health(consensus.get_progress(follower.id), log, context) == MemberHealth::InSync
         });
         let is_resigning = worker.eligibility == LeaderEligibility::Resigning;
-        if is_resigning || is_replaced(membership, worker.id) {
-            let ids =
-                candidates.map(|follower| follower.id).filter(|id| is_resigning || membership.target.contains(id));
+        let is_outgoing = is_replaced(membership, worker.id);
+        if is_resigning || is_outgoing {
+            let is_suitable = |follower: &&Follower| {
+                worker.is_stopping
+                    || is_outgoing && membership.target.contains(&follower.id)
+                    || is_resigning && relieves_stalled_disk(follower, membership, context)
+            };
+            let ids = candidates.filter(is_suitable).map(|follower| follower.id);
             return ids.min_by_key(|&id| (worker.peers.get_eligibility(id), membership.get_preference(id)));
         }
         if worker.eligibility == LeaderEligibility::Degraded {
@@ -223,13 +229,25 @@ impl Leader {
             return ranks.min().filter(|rank| rank.0 < worker.eligibility).map(|(.., id)| id);
         }
         // An election is won by the longer log, but only the placement's order spreads a failed worker's shards evenly.
-        let is_eligible = |id| {
-            worker.peers.get_silent_duration(id) < SUCCESSION_DELAY
-                && worker.peers.get_eligibility(id) == LeaderEligibility::Healthy
-        };
-        let first = *membership.target.iter().find(|&&id| id == worker.id || is_eligible(id))?;
+        let earlier_replicas = (membership.target.iter().copied().take_while(|&id| id != worker.id))
+            .filter(|&id| worker.peers.get_silent_duration(id) < SUCCESSION_DELAY);
+        let find_first =
+            |eligibility| earlier_replicas.clone().find(|&id| worker.peers.get_eligibility(id) == eligibility);
+        let accepts_slow_disk = worker.is_excluded || worker.eligibility == LeaderEligibility::SlowDisk;
+        let first = find_first(LeaderEligibility::Healthy)
+            .or_else(|| find_first(LeaderEligibility::SlowDisk).filter(|_| accepts_slow_disk))?;
         candidates.any(|follower| follower.id == first).then_some(first)
     }
+}
+
+/// Returns whether the group would be faster under `follower`. It is not if every quorum needs the leader's disk, or if that of
+/// `follower` is about as slow.
+fn relieves_stalled_disk(follower: &Follower, membership: &Membership, context: &Context) -> bool {
+    let WorkerState { id, peers, disk, .. } = &*context.worker;
+    let is_much_faster = disk.has_overdue_write()
+        && disk.get_oldest_write_age() >= STALLED_DISK_DELAY_FACTOR * follower.get_acknowledgment_delay();
+    membership.has_quorum(|voter| voter != *id && peers.is_reachable(voter))
+        && (peers.get_eligibility(follower.id) == LeaderEligibility::Healthy || is_much_faster)
 }
 
 /// Returns whether `id` is outgoing, and its replacement already votes.

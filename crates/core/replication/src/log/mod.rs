@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::fencing::{Epoch, EpochList};
 use crate::forks::ForkedPeers;
 use crate::lineage::LogPrefix;
-use crate::membership::Membership;
+use crate::membership::{Membership, MembershipRecord};
 use crate::message::{EntryChecksum, LogSegment};
 
 /// An entry whose data is a write batch of the kernel. Kind 2, with which version 0.3.0 has put the key `[2, 0, 0]` of
@@ -63,11 +63,9 @@ pub struct ReplicaLog {
     /// After a start it is the applied index.
     commit_index: u64,
     applied_index: u64,
-    applied_membership: Membership,
+    applied_membership: MembershipRecord,
     /// The membership entries after `applied_index`, with their indexes.
-    unapplied_memberships: Vec<(u64, Membership)>,
-    /// The electors of the memberships that this process has applied since the last that had reached its target, inclusive.
-    former_voters: Vec<WorkerId>,
+    unapplied_memberships: Vec<(u64, MembershipRecord)>,
     lineages: Lineages,
     /// Only the evidence uses it. It shows a fork although a restart has moved the applied index back.
     saved_commit: LogPrefix,
@@ -117,11 +115,10 @@ impl ReplicaLog {
         self.commit_index = self.last.index;
         self.applied_index = self.last.index;
         self.unapplied_memberships.clear();
-        self.former_voters.clear();
         if self.applied_index > 0 {
             let value = context.storage.read_state(context.shard, MEMBERSHIP_KEY)?;
             let value = value.ok_or_else(|| StateError(format!("no membership at index {}", self.applied_index)))?;
-            self.applied_membership = Membership::decode_stored(&value)?;
+            self.applied_membership = MembershipRecord::decode(&value)?;
             self.lineages = Lineages::read_applied(context)?;
             if let Some(value) = context.storage.read_state(context.shard, EPOCHS_KEY)? {
                 context.worker.fencing.learn_epochs(decode_value::<EpochList>(&value)?);
@@ -172,21 +169,11 @@ impl ReplicaLog {
     }
 
     pub fn membership(&self) -> &Membership {
-        self.unapplied_memberships.last().map_or(&self.applied_membership, |(_, membership)| membership)
+        &self.membership_record().membership
     }
 
-    fn apply_membership(&mut self, membership: Membership) {
-        let previous = std::mem::replace(&mut self.applied_membership, membership);
-        self.former_voters.retain(|&id| previous.electors().all(|elector| elector != id));
-        self.former_voters.extend(previous.electors());
-        if self.applied_membership.is_target_reached() {
-            self.former_voters.clear();
-        }
-    }
-
-    /// The control group keeps these replicas placed, because no leader can have reported the end of their move.
-    pub fn former_voters(&self) -> &[WorkerId] {
-        &self.former_voters
+    pub fn membership_record(&self) -> &MembershipRecord {
+        self.unapplied_memberships.last().map_or(&self.applied_membership, |(_, record)| record)
     }
 
     pub fn is_membership_applied(&self) -> bool {
@@ -198,17 +185,21 @@ impl ReplicaLog {
     /// With the only surviving copy of that entry, it could neither campaign nor vote for a replica that needs its vote.
     pub fn get_send_limit(&self, follower: WorkerId) -> u64 {
         match self.unapplied_memberships.last() {
-            Some((index, membership)) if membership.is_demotion_of(follower, &self.applied_membership) => index - 1,
+            Some((index, record))
+                if record.membership.is_demotion_of(follower, &self.applied_membership.membership) =>
+            {
+                index - 1
+            }
             _ => self.last.index,
         }
     }
 
     /// If the last membership is an unapplied demotion of `peer`, returns the position and the membership before it.
     pub fn find_end_before_demotion(&self, peer: WorkerId, context: &Context) -> Option<(LogPosition, Membership)> {
-        let ((demotion_index, membership), earlier) = self.unapplied_memberships.split_last()?;
+        let ((demotion_index, record), earlier) = self.unapplied_memberships.split_last()?;
         let (index, previous) = (demotion_index - 1, earlier.last().map_or(&self.applied_membership, |entry| &entry.1));
         let position = LogPosition { term: context.storage.get_term(context.shard, index)?, index };
-        membership.is_demotion_of(peer, previous).then(|| (position, previous.clone()))
+        record.membership.is_demotion_of(peer, &previous.membership).then(|| (position, previous.membership.clone()))
     }
 
     /// Returns whether this replica is one of two voters, and the other is declared lost.
@@ -344,8 +335,7 @@ impl ReplicaLog {
         }
         for entry in context.storage.read_entries(context.shard, indexes, MAX_APPLY_BYTES)? {
             if entry.kind == MEMBERSHIP_KIND {
-                let membership = self.unapplied_memberships.remove(0).1;
-                self.apply_membership(membership);
+                self.applied_membership = self.unapplied_memberships.remove(0).1;
             } else if entry.kind == LINEAGE_KIND {
                 self.lineages.apply_next();
             }
@@ -429,18 +419,18 @@ impl ReplicaLog {
 }
 
 /// Returns the data of an entry of [`MEMBERSHIP_KIND`].
-pub fn encode_membership(membership: &Membership, epochs: &EpochList) -> Bytes {
+pub fn encode_membership(record: &MembershipRecord, epochs: &EpochList) -> Bytes {
     let mut batch = WriteBatch::default();
-    batch.put(MEMBERSHIP_KEY, &membership.encode_stored());
+    batch.put(MEMBERSHIP_KEY, &record.encode());
     if !epochs.is_empty() {
         batch.put(EPOCHS_KEY, &encode_value(epochs));
     }
     batch.into_bytes()
 }
 
-fn decode_membership(data: &[u8]) -> Result<(Membership, EpochList), StateError> {
+fn decode_membership(data: &[u8]) -> Result<(MembershipRecord, EpochList), StateError> {
     let mut reader = Reader::new(data);
-    let membership = Membership::decode_stored(read_put(&mut reader, MEMBERSHIP_KEY)?)?;
+    let membership = MembershipRecord::decode(read_put(&mut reader, MEMBERSHIP_KEY)?)?;
     let epochs = if reader.is_empty() { EpochList::new() } else { decode_value(read_put(&mut reader, EPOCHS_KEY)?)? };
     Ok((membership, epochs))
 }

@@ -160,7 +160,8 @@ fn fork_ends_when_its_peer_is_declared_lost() {
 fn fork_ends_when_its_peer_runs_without_a_replica() {
     let mut cluster = Cluster::with_one_shard(4);
     for worker in (0..3).map(get_worker_id) {
-        cluster.machines[3].process.as_mut().unwrap().replicator.report_fork(SHARD, worker);
+        let process = cluster.machines[3].process.as_mut().unwrap();
+        process.replicator.report_fork(SHARD, worker, &process.storage);
     }
     cluster.wait_until(|cluster| (0..3).all(|worker| !cluster.get_status(worker).forked_peers.is_empty()));
     cluster.kill_worker(3);
@@ -174,7 +175,8 @@ fn fork_of_a_peer_without_a_replica_lasts_until_its_disk_is_replaced() {
     let mut cluster = Cluster::with_one_shard(4);
     for _ in 0..10 {
         for worker in (0..3).map(get_worker_id) {
-            cluster.machines[3].process.as_mut().unwrap().replicator.report_fork(SHARD, worker);
+            let process = cluster.machines[3].process.as_mut().unwrap();
+            process.replicator.report_fork(SHARD, worker, &process.storage);
         }
         cluster.run_for(milliseconds(100));
     }
@@ -184,6 +186,19 @@ fn fork_of_a_peer_without_a_replica_lasts_until_its_disk_is_replaced() {
         cluster.assert_unavailable();
         assert!((0..3).all(|worker| cluster.get_status(worker).forked_peers == [get_worker_id(3)]));
     }
+    erase_side(&mut cluster, 3);
+}
+
+#[test]
+fn fork_lasts_if_its_peer_restarts_directly_after_its_first_report() {
+    let mut cluster = Cluster::with_one_shard(4);
+    let process = cluster.machines[3].process.as_mut().unwrap();
+    (0..3).map(get_worker_id).for_each(|worker| process.replicator.report_fork(SHARD, worker, &process.storage));
+    process.run_iteration(milliseconds(1), &mut cluster.environment);
+    cluster.cut_power(3);
+    cluster.run_for(milliseconds(50));
+    cluster.start_worker(3);
+    cluster.assert_unavailable();
     erase_side(&mut cluster, 3);
 }
 

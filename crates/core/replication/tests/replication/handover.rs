@@ -31,9 +31,85 @@ fn leader_stays_while_all_syncs_take_900_ms() {
 }
 
 #[test]
-#[should_panic(expected = "equally slow disks begin new terms")]
-fn known_issue_leader_stays_while_all_syncs_take_1300_ms() {
+fn leader_stays_while_all_syncs_take_1300_ms() {
     assert_stable_leader_on_slow_disks(milliseconds(1300));
+}
+
+/// Requires that no term begins once the first elections are over, with the current load and then with a steady one.
+#[track_caller]
+fn assert_elections_end(cluster: &mut Cluster, input: &str) {
+    let sum_terms = |cluster: &Cluster| {
+        let replicas = cluster.machines.iter().flat_map(|machine| &machine.process);
+        replicas.flat_map(|process| process.replicator.get_status()).map(|status| status.term).sum::<u64>()
+    };
+    for interval in [cluster.environment.proposal_interval, Some(milliseconds(20))] {
+        cluster.environment.proposal_interval = interval;
+        cluster.run_for(seconds(45));
+        let (initial_sum, start) = (sum_terms(cluster), cluster.environment.now);
+        cluster.run_for(seconds(45));
+        assert_eq!(sum_terms(cluster), initial_sum, "{input}: terms still begin");
+        let has_commits = cluster.environment.histories.values().all(|history| history.last_commit_time > start);
+        assert!(has_commits || interval.is_none(), "{input}");
+    }
+}
+
+#[test]
+fn elections_end_with_any_mix_of_slow_disks() {
+    // A zero stands for a stopped worker.
+    for durations_ms in
+        [[2500, 2500, 2500], [4000, 1300, 300], [2500, 1, 1], [2500, 1, 0], [0, 1300, 1300], [0, 2500, 1]]
+    {
+        for interval in [None, Some(milliseconds(20)), Some(seconds(3))] {
+            let mut cluster = Cluster::new(1, 3, 3);
+            cluster.start_all();
+            cluster.wait_until_converged();
+            cluster.environment.proposal_interval = interval;
+            for (index, duration_ms) in durations_ms.into_iter().enumerate() {
+                cluster.machines[index].sync_duration = milliseconds(duration_ms);
+            }
+            (0..3).filter(|&index| durations_ms[index] == 0).for_each(|index| cluster.kill_worker(index));
+            assert_elections_end(&mut cluster, &format!("{durations_ms:?} ms, proposals every {interval:?}"));
+        }
+    }
+}
+
+#[test]
+fn failover_on_slow_disks_takes_a_few_syncs() {
+    for durations_ms in [[1300, 1300], [2500, 2500], [1, 2500], [2500, 1]] {
+        let mut cluster = Cluster::with_one_shard(3);
+        (1..3).for_each(|index| cluster.machines[index].sync_duration = milliseconds(durations_ms[index - 1]));
+        cluster.run_for(seconds(10));
+        cluster.kill_worker(0);
+        let stall = cluster.measure_stall(seconds(60));
+        assert!(stall < 10 * milliseconds(durations_ms[0].max(durations_ms[1])), "{durations_ms:?} ms: {stall:?}");
+    }
+}
+
+#[test]
+fn leader_whose_disk_hangs_hands_over_to_a_slow_follower() {
+    let mut cluster = Cluster::with_one_shard(3);
+    (1..3).for_each(|index| cluster.machines[index].sync_duration = milliseconds(600));
+    cluster.run_for(seconds(5));
+    cluster.machines[0].sync_duration = seconds(600);
+    cluster.run_for(seconds(15));
+    assert!(cluster.find_leader(SHARD).is_some_and(|leader| leader != 0));
+}
+
+#[test]
+fn distant_preferred_replica_gets_the_leadership_and_keeps_it() {
+    for delay_ms in [250, 450, 700, 900] {
+        for interval in [None, Some(milliseconds(20))] {
+            let mut cluster = Cluster::with_one_shard(3);
+            cluster.kill_worker(0);
+            cluster.run_for(seconds(1));
+            cluster.environment.network.input_delays.insert(get_worker_id(0), milliseconds(delay_ms));
+            cluster.environment.proposal_interval = interval;
+            cluster.start_worker(0);
+            let input = format!("{delay_ms} ms, proposals every {interval:?}");
+            assert_elections_end(&mut cluster, &input);
+            assert_eq!(cluster.find_leader(SHARD), Some(0), "{input}");
+        }
+    }
 }
 
 /// Restarts the preferred leader under load, with `input_delay` added to its round trips.
@@ -54,8 +130,7 @@ fn leadership_settles_with_a_preferred_replica_at_100_ms() {
 }
 
 #[test]
-#[should_panic(expected = "hand-overs to a distant replica still begin new terms")]
-fn known_issue_leadership_settles_with_a_preferred_replica_at_350_ms() {
+fn leadership_settles_with_a_preferred_replica_at_350_ms() {
     assert_stable_leader_after_restart(milliseconds(350));
 }
 
@@ -81,6 +156,20 @@ fn excluded_leader_hands_over_although_the_preferred_replica_has_a_slow_disk() {
 }
 
 #[test]
+fn leader_with_the_only_fast_disk_hands_over_only_if_the_operator_excludes_it() {
+    for duration_ms in [350, 1300] {
+        let mut cluster = Cluster::with_one_shard(3);
+        (1..3).for_each(|index| cluster.machines[index].sync_duration = milliseconds(duration_ms));
+        cluster.run_for(seconds(2));
+        cluster.move_shard(SHARD, &[1, 2, 0]);
+        assert_eq!(count_new_terms(&mut cluster, seconds(20)), 0);
+        cluster.machines[0].process.as_mut().unwrap().replicator.set_leader_excluded(true);
+        assert_elections_end(&mut cluster, &format!("{duration_ms} ms"));
+        assert_eq!(cluster.find_leader(SHARD), Some(1));
+    }
+}
+
+#[test]
 fn leadership_passes_a_slow_preferred_replica_once_and_reaches_it_after_its_recovery() {
     let mut cluster = Cluster::with_one_shard(3);
     cluster.machines[1].sync_duration = milliseconds(350);
@@ -94,7 +183,6 @@ fn leadership_passes_a_slow_preferred_replica_once_and_reaches_it_after_its_reco
 }
 
 #[test]
-#[should_panic(expected = "the last replica of the placement still leads")]
-fn known_issue_excluded_leader_hands_over_although_all_disks_are_slow() {
+fn excluded_leader_hands_over_although_all_disks_are_slow() {
     assert_excluded_leader_hands_over(&[0, 1, 2]);
 }

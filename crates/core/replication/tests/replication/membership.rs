@@ -263,8 +263,7 @@ fn voter_that_was_demoted_before_its_move_votes_again_during_a_long_copy() {
 }
 
 #[test]
-#[should_panic(expected = "the outgoing replica does not vote")]
-fn known_issue_outgoing_voter_votes_again_although_its_leader_has_restarted_too() {
+fn outgoing_voter_votes_again_although_its_leader_has_restarted_too() {
     restart_outgoing_voter(|cluster, voters| {
         for &index in voters {
             cluster.run_for(seconds(30));

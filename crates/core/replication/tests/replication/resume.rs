@@ -164,8 +164,7 @@ fn late_replica_resumes_after_a_clean_stop() {
 }
 
 #[test]
-#[should_panic(expected = "two cleanly stopped replicas do not resume")]
-fn known_issue_late_replica_resumes_although_a_disk_of_another_shard_has_stalled() {
+fn late_replica_resumes_although_a_disk_of_another_shard_has_stalled() {
     assert_resumption_with_late_worker(seconds(6));
 }
 

@@ -79,6 +79,11 @@ impl ReplicaStorage for Storage {
         log.last_sequence()
     }
 
+    fn write_probe(&mut self) -> WriteSequence {
+        self.log.append_no_op();
+        self.log.last_sequence()
+    }
+
     fn get_durable_sequence(&self) -> WriteSequence {
         self.log.durable_sequence()
     }

@@ -191,8 +191,7 @@ fn node_whose_disk_stays_stalled_raises_an_alarm_and_is_not_ready() {
 }
 
 #[test]
-#[should_panic(expected = "an idle node is ready although its disk has hung for 30 s")]
-fn known_issue_idle_node_whose_disk_hangs_is_not_ready() {
+fn idle_node_whose_disk_hangs_is_not_ready() {
     run_script_with_seed(3, 0, async |simulation| {
         form_cluster(simulation).await;
         simulation.wait_until(Cluster::is_ready).await;
