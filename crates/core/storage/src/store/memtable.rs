@@ -1,7 +1,8 @@
 //! The applied batches that no table holds yet.
 //!
-//! Applying a batch only retains it. A read links the new operations into one list per prefix (table and first key
-//! part), and then sorts only the prefixes that it covers. A follower therefore never builds an index.
+//! Applying a batch only retains it. A read lists the new operations by table, links those of its tables into one list per prefix
+//! (table and first key part), and then sorts only the prefixes that it covers. A follower therefore never builds an index, and a
+//! leader hashes no operation of the many tables that it only writes.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map;
@@ -34,10 +35,28 @@ pub struct Memtable {
 struct Index {
     batch_count: usize,
     nodes: Vec<Node>,
-    /// By table and then by first key part: the newest operation that is not in `sorted_keys` yet.
-    unsorted_prefixes: Vec<HashMap<u64, u32>>,
+    tables: Vec<TableOperations>,
     /// The newest sorted operation of each key.
     sorted_keys: BTreeMap<StateKey, u32>,
+}
+
+/// The operations of one table that are not in [`Index::sorted_keys`] yet.
+#[derive(Default)]
+struct TableOperations {
+    /// The first key part, the batch index and the offset of those that have no node, in log order.
+    unlinked: Vec<(u64, u32, u32)>,
+    /// By first key part, the newest of the others.
+    unsorted_prefixes: HashMap<u64, u32>,
+}
+
+impl TableOperations {
+    fn link_operations(&mut self, nodes: &mut Vec<Node>) -> &mut HashMap<u64, u32> {
+        for (part, batch_index, offset) in self.unlinked.drain(..) {
+            let previous = self.unsorted_prefixes.insert(part, nodes.len() as u32).unwrap_or(NO_NODE);
+            nodes.push(Node { batch_index, offset, previous });
+        }
+        &mut self.unsorted_prefixes
+    }
 }
 
 /// The location of one operation.
@@ -81,9 +100,9 @@ impl Memtable {
         removed_bytes
     }
 
-    /// Links the operations that have been applied since the last call or read.
+    /// Lists the operations that have been applied since the last call or read.
     pub fn update_index(&mut self) -> Result<(), StorageError> {
-        self.index.link_batches(&self.batches).map_err(super::describe_malformed_batch)
+        self.index.list_batches(&self.batches).map_err(super::describe_malformed_batch)
     }
 
     pub(super) fn open_run(&mut self, range: RangeInclusive<StateKey>) -> Result<impl Run, StorageError> {
@@ -96,7 +115,7 @@ impl Memtable {
 }
 
 impl Index {
-    fn link_batches(&mut self, batches: &[Bytes]) -> Result<(), DecodeError> {
+    fn list_batches(&mut self, batches: &[Bytes]) -> Result<(), DecodeError> {
         for batch in &batches[self.batch_count..] {
             super::load_into_cache(batch);
             let mut reader = Reader::new(batch);
@@ -104,12 +123,10 @@ impl Index {
                 let offset = (batch.len() - reader.remaining().len()) as u32;
                 let (key, _) = read_operation(&mut reader)?;
                 let table = usize::from(key.table);
-                if self.unsorted_prefixes.len() <= table {
-                    self.unsorted_prefixes.resize_with(table + 1, HashMap::default);
+                if self.tables.len() <= table {
+                    self.tables.resize_with(table + 1, TableOperations::default);
                 }
-                let previous = self.unsorted_prefixes[table].insert(key.parts[0], self.nodes.len() as u32);
-                let previous = previous.unwrap_or(NO_NODE);
-                self.nodes.push(Node { batch_index: self.batch_count as u32, offset, previous });
+                self.tables[table].unlinked.push((key.parts[0], self.batch_count as u32, offset));
             }
             self.batch_count += 1;
         }
@@ -119,19 +136,17 @@ impl Index {
     /// Removes the unsorted prefixes that overlap `range`, and returns the newest node of each.
     fn take_unsorted_prefixes(&mut self, range: &RangeInclusive<StateKey>) -> Vec<u32> {
         let [first, last] = [range.start(), range.end()].map(|key| (usize::from(key.table), key.parts[0]));
-        if first == last {
-            return self
-                .unsorted_prefixes
-                .get_mut(first.0)
-                .and_then(|lists| lists.remove(&first.1))
-                .into_iter()
-                .collect();
+        let mut newest_nodes = Vec::new();
+        for (table, operations) in self.tables.iter_mut().enumerate().take(last.0 + 1).skip(first.0) {
+            let lists = operations.link_operations(&mut self.nodes);
+            if first == last {
+                newest_nodes.extend(lists.remove(&first.1));
+            } else {
+                let overlapping_lists = lists.extract_if(|&part, _| (first..=last).contains(&(table, part)));
+                newest_nodes.extend(overlapping_lists.map(|(_, newest_node)| newest_node));
+            }
         }
-        let tables = self.unsorted_prefixes.iter_mut().enumerate().take(last.0 + 1).skip(first.0);
-        tables
-            .flat_map(|(table, lists)| lists.extract_if(move |&part, _| (first..=last).contains(&(table, part))))
-            .map(|(_, newest_node)| newest_node)
-            .collect()
+        newest_nodes
     }
 
     fn sort_prefix(&mut self, batches: &[Bytes], newest_node: u32) {
