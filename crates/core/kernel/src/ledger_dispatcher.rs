@@ -33,14 +33,14 @@ impl LedgerDispatcher<'_, '_> {
         let (has_time, schedule) = (self.services.has_time(), &mut self.services.ledger_schedule);
         if !is_call || message.receiver() == flow.target {
             let fuel = self.run_message(from, 0, message)?;
-            let own_fuel = fuel.saturating_sub(self.count_woken_fuel()?);
+            let own_fuel = fuel.saturating_sub(self.count_woken_fuel());
             let schedule = &mut self.services.ledger_schedule;
             schedule.remaining_message_fuel = schedule.remaining_message_fuel.saturating_sub(fuel);
             // Payouts and verdicts follow from other accounts' offers, so a popular agent or issuer does not pay for them.
             if !is_call || sender_role != Some(Role::Ledger) {
                 return Ok(());
             }
-            self.services.vats.count_ledger_step(flow.account, own_fuel, &mut self.context.as_vat_context())?;
+            self.services.vats.count_ledger_step(flow.account, own_fuel);
             self.charge_fuel(Payer(flow.account, WorkKind::Deliveries), fuel);
         } else if schedule.has_backlog || schedule.remaining_call_fuel == 0 || !has_time {
             schedule.has_backlog = true;
@@ -76,7 +76,7 @@ impl LedgerDispatcher<'_, '_> {
         let token = self.sessions.take_token_id(&mut message, self.services, self.context)?;
         let ledger = message.receiver().get_ledger_vat();
         let fuel = self.run_message(self.services.shard, token, message)?;
-        let own_fuel = fuel.saturating_sub(self.count_woken_fuel()?);
+        let own_fuel = fuel.saturating_sub(self.count_woken_fuel());
         let Services { vats, ledger_schedule: schedule, .. } = self.services;
         schedule.remaining_call_fuel = schedule.remaining_call_fuel.saturating_sub(fuel);
         vats.count_ledger_call(ledger, account, own_fuel, &mut self.context.as_vat_context())?;
@@ -87,15 +87,15 @@ impl LedgerDispatcher<'_, '_> {
 
     /// Adds the fuel of the woken calls and steps to the usage of their accounts, and returns its sum.
     #[inline]
-    fn count_woken_fuel(&mut self) -> Result<u64, StateError> {
+    fn count_woken_fuel(&mut self) -> u64 {
         let mut total_fuel = 0;
         while let Some((account, fuel)) =
             self.services.router.ledger.as_mut().and_then(|ledger| ledger.pop_woken_fuel())
         {
-            self.services.vats.count_ledger_step(account, fuel, &mut self.context.as_vat_context())?;
+            self.services.vats.count_ledger_step(account, fuel);
             total_fuel += fuel;
         }
-        Ok(total_fuel)
+        total_fuel
     }
 
     #[inline]
@@ -125,7 +125,7 @@ impl LedgerDispatcher<'_, '_> {
         self.services.ledger_schedule.renew_budgets(slice_fuel);
         self.services.start_background_phase();
         self.services.call_ledger(self.context, |ledger, host| ledger.run_step(slice_fuel, host))?;
-        self.count_woken_fuel()?;
+        self.count_woken_fuel();
         self.services.vats.finish_step(&mut self.context.runtime.vats);
         self.services.vats.work_meter_mut().start_phase();
         while self.services.ledger_schedule.has_backlog && self.services.ledger_schedule.remaining_call_fuel > 0 {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::cost::FUEL_PER_NANOSECOND;
 use crate::keys::GRANTED_BYTES_KEY;
 use crate::object_ids::OPERATOR_ACCOUNT;
+use crate::override_index::OverrideIndex;
 use crate::usage_log::StoredSize;
 use crate::{
     AccountQuotas, AccountStatus, DiskPool, DiskUsage, NamedValues, QuotaOverrides, Quotas, StateOverlay,
@@ -110,6 +111,7 @@ pub struct Accounts {
     built_in_quotas: Quotas,
     default_quotas: Quotas,
     accounts: HashMap<AccountId, Account>,
+    override_index: OverrideIndex,
     dirty_accounts: Vec<AccountId>,
     size_rewind_cursor: Option<AccountId>,
     /// The accounts of the open batch, with the keys of their undone sizes.
@@ -150,6 +152,7 @@ impl Accounts {
             built_in_quotas: default_quotas,
             default_quotas,
             accounts,
+            override_index: OverrideIndex::default(),
             dirty_accounts,
             counted_accounts: VecDeque::new(),
             last_batch_time: Timestamp::ZERO,
@@ -163,7 +166,8 @@ impl Accounts {
 
     pub fn open(default_quotas: Quotas, state: &mut dyn StateReader) -> Result<Self, StateError> {
         let granted_bytes = state.read_value(GRANTED_BYTES_KEY)?.map_or(Ok(0), |value| decode_value(&value))?;
-        let mut accounts = Self { granted_bytes, disk_pool: DiskPool::open(state)?, ..Self::new(default_quotas) };
+        let (disk_pool, override_index) = (DiskPool::open(state)?, OverrideIndex::open(state)?);
+        let mut accounts = Self { granted_bytes, disk_pool, override_index, ..Self::new(default_quotas) };
         if let Some(value) = state.read_value(get_overrides_key(DEFAULTS_ACCOUNT))? {
             accounts.set_defaults(&decode_value(&value)?);
         }
@@ -273,21 +277,39 @@ impl Accounts {
         Ok(self.accounts[&account].quotas.as_ref().map(|custom| custom.0.clone()).unwrap_or_default())
     }
 
+    /// Returns whether `account` is known to be enabled and to have the default quotas. It need not be loaded.
+    #[inline]
+    fn follows_defaults(&self, account: AccountId) -> bool {
+        is_tenant(account) && !self.override_index.may_contain(account)
+    }
+
     #[inline]
     pub fn read_status(
         &mut self,
         account: AccountId,
         state: &mut dyn StateReader,
     ) -> Result<AccountStatus, StateError> {
-        let Some(record) = self.accounts.get(&account) else {
-            return self.read_account(account, state).and_then(|()| self.read_status(account, state));
-        };
-        Ok(record.get_status())
+        if self.follows_defaults(account) {
+            return Ok(AccountStatus::Enabled);
+        }
+        self.load_account(account, state)?;
+        Ok(self.accounts[&account].get_status())
+    }
+
+    /// Like [`Self::get_quotas`], for an `account` that need not be loaded, and may stay so.
+    #[inline]
+    pub fn read_quotas(&mut self, account: AccountId, state: &mut dyn StateReader) -> Result<Quotas, StateError> {
+        if self.follows_defaults(account) && !self.disk_pool.is_limiting() {
+            return Ok(self.default_quotas);
+        }
+        self.load_account(account, state)?;
+        Ok(self.get_quotas(account))
     }
 
     /// Replaces the overrides of the loaded `account`.
     pub fn set_overrides(&mut self, account: AccountId, overrides: &QuotaOverrides, overlay: &mut StateOverlay) {
         overlay.put_record(get_overrides_key(account), overrides);
+        self.override_index.insert_account(account);
         if account == DEFAULTS_ACCOUNT {
             self.set_defaults(overrides);
         }
@@ -392,12 +414,18 @@ impl Accounts {
 
     /// Returns the nanoseconds per second that the operator has reserved for `account`, which need not be loaded.
     pub fn get_reserved_rate(&self, account: AccountId) -> u64 {
-        let custom_quotas = self.accounts.get(&account).and_then(|account| account.quotas.as_ref());
+        let record = if self.follows_defaults(account) { None } else { self.accounts.get(&account) };
+        let custom_quotas = record.and_then(|account| account.quotas.as_ref());
         custom_quotas.map_or(&self.default_quotas, |custom| &custom.1).fuel_per_second / FUEL_PER_NANOSECOND
     }
 
     pub fn get_usage(&self, account: AccountId) -> &Usage {
         &self.accounts[&account].usage
+    }
+
+    /// An `account` that is not loaded has no vat with an inbox.
+    pub fn get_queued_reply_bytes(&self, account: AccountId) -> u64 {
+        self.accounts.get(&account).map_or(0, |account| account.usage.queued_reply_bytes)
     }
 
     pub fn get_unused_ledger_bytes(&self, account: AccountId) -> u64 {

@@ -23,6 +23,7 @@ mod message_size;
 pub mod object_ids;
 pub mod outgoing;
 mod overlay;
+mod override_index;
 mod quotas;
 mod refusal;
 mod refusal_rule;

@@ -149,8 +149,7 @@ impl Host for ShardHost<'_, '_> {
     }
 
     fn get_quotas(&mut self, account: AccountId) -> Result<Quotas, StateError> {
-        self.shared.accounts.load_account(account, self.context.state)?;
-        Ok(self.shared.accounts.get_quotas(account))
+        self.shared.accounts.read_quotas(account, self.context.state)
     }
 
     fn get_account_quotas(&mut self, account: AccountId) -> Result<AccountQuotas, StateError> {

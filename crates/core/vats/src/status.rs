@@ -9,8 +9,8 @@ use std::time::Duration;
 use kenvat_protocol::problem::{Alarm, ProblemKind};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::status::{Metric, RecentLoad, ShardStatus, VatActivity};
-use kenvat_protocol::usage::UsageCounters;
-use kenvat_protocol::{AccountId, Role, Timestamp, VatId};
+use kenvat_protocol::usage::{NO_VAT, UsageCounters};
+use kenvat_protocol::{AccountId, Timestamp, VatId};
 use kenvat_shard_state::SYSTEM_ACCOUNT;
 
 use self::extended_turns::ExtendedTurns;
@@ -124,16 +124,9 @@ impl Vats {
     }
 
     /// Adds the `fuel` of a later step of a ledger call to the usage of its `account`.
-    pub fn count_ledger_step(
-        &mut self,
-        account: AccountId,
-        fuel: u64,
-        context: &mut VatContext,
-    ) -> Result<(), StateError> {
-        self.shared.accounts.load_account(account, context.state)?;
-        let service = VatId::new(self.shared.shard, Role::Ledger, 0);
-        self.shared.add_usage(account, service, UsageCounters { fuel_used: fuel, ..UsageCounters::default() });
-        Ok(())
+    #[inline]
+    pub fn count_ledger_step(&mut self, account: AccountId, fuel: u64) {
+        self.shared.usage_log.add_usage(account, NO_VAT, UsageCounters { fuel_used: fuel, ..UsageCounters::default() });
     }
 
     pub fn get_used_fuel(&self) -> u64 {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::hash::Hash;
 
 use kenvat_ledger::ids::Owner;
 use kenvat_protocol::prefetch::prefetch_value;
@@ -9,9 +10,8 @@ use kenvat_protocol::{AccountId, BatchId, HashMap};
 
 #[derive(Default)]
 pub struct Usage {
-    /// Only the operator creates accounts, which bounds it.
+    /// An entry of these two is removed with its last offer.
     weights: HashMap<AccountId, u64>,
-    /// No entry is 0.
     user_weights: HashMap<Owner, u64>,
     /// The offers whose removal has not committed. Releasing them earlier would show one agent's uncommitted decision to
     /// another, through the admission of a new offer.
@@ -19,6 +19,15 @@ pub struct Usage {
     /// The number of `releases` in each uncommitted batch.
     batch_counts: VecDeque<(BatchId, usize)>,
     open_batch_count: usize,
+}
+
+fn subtract_weight<Key: Eq + Hash>(weights: &mut HashMap<Key, u64>, key: Key, weight: u64) {
+    if let Entry::Occupied(mut entry) = weights.entry(key) {
+        *entry.get_mut() -= weight;
+        if *entry.get() == 0 {
+            entry.remove();
+        }
+    }
 }
 
 impl Usage {
@@ -66,14 +75,9 @@ impl Usage {
     pub fn handle_commit(&mut self, committed_batch: BatchId) {
         while let Some((_, count)) = self.batch_counts.pop_front_if(|(batch_id, _)| *batch_id <= committed_batch) {
             for (owner, weight) in self.releases.drain(..count) {
-                self.weights.entry(owner.account).and_modify(|total| *total -= weight);
-                if owner.is_delegated()
-                    && let Entry::Occupied(mut entry) = self.user_weights.entry(owner)
-                {
-                    *entry.get_mut() -= weight;
-                    if *entry.get() == 0 {
-                        entry.remove();
-                    }
+                subtract_weight(&mut self.weights, owner.account, weight);
+                if owner.is_delegated() {
+                    subtract_weight(&mut self.user_weights, owner, weight);
                 }
             }
         }

@@ -63,9 +63,9 @@ impl Vats {
             let is_full = self.table.get(&flow.target).is_some_and(|vat| self.exceeds_pending_calls(vat));
             return Ok(is_full.then_some((flow, StopReason::QueueFull)));
         }
-        self.shared.accounts.load_account(flow.account, state)?;
+        let is_over_quota = self.is_queue_quota_exceeded(flow, state)?;
         let result_reason = self.classify_results(flow.account)[1].filter(|_| !is_system_contract(flow.target));
-        let shard_reason = result_reason.or(self.exceeds_queue_quota(flow, 1).then_some(StopReason::QueueFull));
+        let shard_reason = result_reason.or(is_over_quota.then_some(StopReason::QueueFull));
         let vat_reason = self.table.get(&flow.target).and_then(|vat| self.find_vat_stop(vat, flow));
         Ok(select_stop(flow, vat_reason, shard_reason))
     }
@@ -106,11 +106,13 @@ impl Vats {
 
     /// Returns whether the account's calls that wait for the shard's vats with the target's role exceed its quota.
     pub fn is_queue_quota_exceeded(&mut self, flow: Flow, state: &mut dyn StateReader) -> Result<bool, StateError> {
-        self.shared.accounts.load_account(flow.account, state)?;
+        if self.shared.delivery.waiting_calls.get_count(flow) > 0 {
+            self.shared.accounts.load_account(flow.account, state)?;
+        }
         Ok(self.exceeds_queue_quota(flow, 1))
     }
 
-    /// Returns whether the waiting calls exceed the account's quota divided by `divisor`.
+    /// Returns whether the waiting calls exceed the account's quota divided by `divisor`. If it has any, it must be loaded.
     fn exceeds_queue_quota(&self, flow: Flow, divisor: u64) -> bool {
         let call_count = self.shared.delivery.waiting_calls.get_count(flow);
         call_count > 0 && call_count > self.shared.accounts.get_quotas(flow.account).max_queued_messages / divisor
@@ -118,7 +120,7 @@ impl Vats {
 
     /// Compares the replies in the inboxes of the account's contracts with its quota.
     fn classify_results(&self, account: AccountId) -> [Option<StopReason>; 2] {
-        let size_bytes = self.shared.accounts.get_usage(account).queued_reply_bytes;
+        let size_bytes = self.shared.accounts.get_queued_reply_bytes(account);
         if size_bytes == 0 {
             return [None; 2];
         }

@@ -67,8 +67,7 @@ impl Vats {
 
     /// Returns the quotas of `account`, as lowered by the storage allowance.
     pub fn get_quotas(&mut self, account: AccountId, context: &mut VatContext) -> Result<Quotas, StateError> {
-        self.shared.accounts.load_account(account, context.state)?;
-        Ok(self.shared.accounts.get_quotas(account))
+        self.shared.accounts.read_quotas(account, context.state)
     }
 
     pub fn default_quotas(&self) -> &Quotas {
