@@ -16,8 +16,12 @@ and the retention took a base's name as proof of its parts.
 
 **Cost.** One listing for each base, one read of each object for each leadership, at most 64 MiB per shard and check, and three `stat` calls for each write to a directory.
 
-**Limit.** `archive status LOCATION` only lists, so it still names the times that need an object with changed bytes: `known_issue_listed_times_exclude_those_of_an_object_with_changed_bytes`.
-Reading everything is what `backup verify` does. A leader does not delete such an object, because a faulty read would then destroy an intact one.
+**Changed bytes.** `archive status LOCATION` only listed, so it named the times that need such an object even after a leader had found it. The leader now leaves a note in the store, and the command reads the
+noted objects. It does not delete the object, and the note proves nothing by itself, because a faulty read would then destroy or hide an intact one.
+Test: `listed_times_exclude_those_of_an_object_that_a_leader_has_found_damaged_until_it_is_repaired`.
+
+**Limit.** The listing is the same before and after a byte changes, so only a read can find an object that no leader has checked since: `known_issue_listed_times_exclude_those_of_an_object_with_changed_bytes`.
+Reading everything is what `backup verify` does, and takes as long as a restore of the whole retention. A fixed budget of reads would pass that test, but 4,096 objects are 32 s of an archive with 128 shards.
 
 **Tests.** `leader_reports_a_lost_or_damaged_object_and_writes_a_new_base`, `base_is_not_listed_if_a_part_has_vanished_during_its_upload`,
 `part_whose_upload_is_never_answered_is_sent_again`, `base_without_its_part_restores_nothing_and_replaces_no_earlier_one`, `writes_nothing_of_an_archive_into_its_empty_mount_point`.

@@ -83,6 +83,8 @@ enum Interruption {
 #[derive(Default)]
 pub(super) struct ShardCatalog {
     pub bases: Vec<Base>,
+    /// Describes the damaged ones of `bases`.
+    defects: BTreeMap<Base, String>,
     pub segments: Vec<Segment>,
     /// Those that follow a base without a gap, oldest first.
     usable_segments: Vec<(Segment, Predecessor)>,
@@ -115,7 +117,7 @@ impl ShardCatalog {
         Ok((Self::new(bases, defects, segments), first_index == 0))
     }
 
-    /// Both lists are oldest first. `defects` describes the damaged ones of `bases`.
+    /// Both lists are oldest first.
     fn new(bases: Vec<Base>, defects: BTreeMap<Base, String>, segments: Vec<Segment>) -> Self {
         let intact_bases = bases.iter().filter(|base| !defects.contains_key(base));
         let mut predecessors = BTreeMap::from_iter(intact_bases.map(|&base| (base.stamp, Predecessor::Base(base))));
@@ -137,13 +139,24 @@ impl ShardCatalog {
                 usable_segments.push((segment, predecessor));
             }
         }
-        let mut catalog = Self { bases, segments, usable_segments, interruptions };
+        let mut catalog = Self { bases, defects: defects.clone(), segments, usable_segments, interruptions };
         for (base, description) in defects {
             if catalog.find_segment_index(base.stamp.cut).is_none() {
                 catalog.interruptions.push((base.stamp, Interruption::DamagedBase(description)));
             }
         }
         catalog
+    }
+
+    /// Returns this catalog without the objects `damaged_names`.
+    fn exclude_objects(mut self, shard: ShardId, damaged_names: &BTreeSet<String>) -> Self {
+        for base in &self.bases {
+            let mut names = (0..base.part_count).map(|index| base.get_part_name(shard, index));
+            let name = names.find(|name| damaged_names.contains(name));
+            self.defects.extend(name.map(|name| (*base, format!("{name} is damaged"))));
+        }
+        self.segments.retain(|segment| !damaged_names.contains(&segment.get_name(shard)));
+        Self::new(self.bases, self.defects, self.segments)
     }
 
     /// Returns the start and a description of each base or segment that is damaged, missing or forked.
@@ -250,6 +263,17 @@ impl Catalog {
 
     pub async fn load_whole(archive: &Archive<'_>) -> Result<Self> {
         Self::load(archive, Target::Newest, usize::MAX).await
+    }
+
+    /// Like [`Self::load_whole`], without the objects that leaders have found damaged.
+    pub async fn load_without_damage(archive: &Archive<'_>) -> Result<Self> {
+        let exclude_damage = async |(shard, catalog): (ShardId, ShardCatalog)| {
+            let names = archive.list_damaged_objects(shard).await?;
+            anyhow::Ok((shard, if names.is_empty() { catalog } else { catalog.exclude_objects(shard, &names) }))
+        };
+        let shards = stream::iter(Self::load_whole(archive).await?.shards).map(&exclude_damage);
+        let shards = shards.buffered(MAX_CONCURRENT_LIST_COUNT).try_collect().await?;
+        Ok(Self::new(shards, &archive.list_stops().await?, true))
     }
 
     /// Lists only as much as it takes to find `target`. The cut is `None` if the whole archive lacks it.

@@ -3,6 +3,7 @@
 
 mod catalog;
 mod control;
+mod damage;
 mod layout;
 mod objects;
 mod reader;

@@ -168,6 +168,11 @@ impl<'a> Archive<'a> {
         Ok(ObjectCodec { archive_id: self.descriptor.id, key })
     }
 
+    /// Returns a codec that needs no key, and is only good for [`ObjectCodec::check_object`].
+    pub(super) fn create_checksum_codec(&self) -> ObjectCodec {
+        ObjectCodec { archive_id: self.descriptor.id, key: None }
+    }
+
     /// Fails instead of listing the mount point of an unmounted directory.
     pub(super) async fn list_directory(&self, name: &str) -> Result<Listing> {
         let listing = self.store.list_directory(name).await?;

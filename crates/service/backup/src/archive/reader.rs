@@ -97,7 +97,7 @@ impl Archive<'_> {
     }
 
     pub async fn list_ranges(&self) -> Result<Vec<RestorableRange>> {
-        Ok(Catalog::load_whole(self).await?.list_ranges())
+        Ok(Catalog::load_without_damage(self).await?.list_ranges())
     }
 
     /// Reads what a restore to `to_time_us` needs, or else to the newest time, and checks that its shards agree on every channel.

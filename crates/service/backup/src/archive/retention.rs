@@ -83,6 +83,9 @@ async fn delete_before_cut(archive: &Archive<'_>, shard: ShardId, cut: u64) -> R
     }
     let segments = archive.list_segments(shard, 0..=kept_cut - 1).await?;
     delete_objects(segments.iter().map(|segment| segment.get_name(shard)).collect()).await?;
+    if !segments.is_empty() {
+        archive.delete_obsolete_notes(shard).await?;
+    }
     let numbers = archive.list_log_directories(shard).await?.into_iter();
     for number in numbers.take_while(|&number| number < get_directory_number(kept_cut)) {
         store.delete_staging_files(&get_log_directory(shard, number)).await?;

@@ -196,6 +196,27 @@ fn leader_reports_a_lost_or_damaged_object_and_writes_a_new_base() {
 }
 
 #[test]
+fn listed_times_exclude_those_of_an_object_that_a_leader_has_found_damaged_until_it_is_repaired() {
+    for directory in [PARTS_DIRECTORY, "shard-00001/log"] {
+        let (fixture, flip_byte) = (Fixture::new(), DAMAGES[2]);
+        fixture.lead_shard(8, || true);
+        let name = fixture.find_object(directory).unwrap();
+        fixture.lead_shard(4, || true);
+        fixture.damage_object(&name, flip_byte);
+        fixture.lead_shard(8, || true);
+        let archive = run_to_end(Archive::open(&fixture.store, ARCHIVE_ID)).unwrap();
+        let ranges = run_to_end(archive.list_ranges()).unwrap();
+        for time_s in ranges.iter().flat_map(|range| range.first_unix_time_s..=range.last_unix_time_s) {
+            let result = run_to_end(archive.verify_cut(Some(time_s * 1_000_000), &Progress::default()));
+            assert!(result.is_ok(), "{name}: the listed time {time_s} cannot be restored");
+        }
+        fixture.damage_object(&name, flip_byte);
+        let repaired_ranges = run_to_end(archive.list_ranges()).unwrap();
+        assert!(repaired_ranges.len() == 1 && repaired_ranges != ranges, "{repaired_ranges:?}");
+    }
+}
+
+#[test]
 fn base_is_not_listed_if_a_part_has_vanished_during_its_upload() {
     let fixture = Fixture::new();
     fixture.lead_shard(15, || {

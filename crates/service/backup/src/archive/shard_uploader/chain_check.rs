@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 
 use super::bases::BASE_BYTES_PER_S;
-use super::{Activity, LIST_TIMEOUT, ShardUploader};
+use super::{Activity, LIST_TIMEOUT, ShardUploader, UPLOAD_TIMEOUT};
 use crate::archive::catalog::{ShardCatalog, ShardPlan};
 use crate::archive::layout::Base;
 use crate::archive::objects::ObjectCodec;
@@ -78,7 +78,13 @@ impl<S: ArchiveSource> ShardUploader<'_, S> {
             if checked_bytes >= MAX_CHECKED_BYTES || self.is_base_due() {
                 break;
             }
-            if let Some(defect) = self.find_object_defect(codec, name, size_bytes).await? {
+            if let Some(defect) = self.find_object_defect(codec, name.clone(), size_bytes).await? {
+                // A new base matters more than the note.
+                if let Err(error) =
+                    self.context.run_with_timeout(UPLOAD_TIMEOUT, archive.note_damage(shard, &name)).await
+                {
+                    tracing::warn!(name, error = format!("{error:#}"), "cannot note a damaged object in the archive");
+                }
                 return Ok(Some(defect));
             }
             (checked.count, checked_bytes) = (checked.count + 1, checked_bytes + size_bytes);
