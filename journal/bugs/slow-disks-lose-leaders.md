@@ -16,6 +16,6 @@
 The second rule alone was the first attempt. A leader that an operator had excluded then handed over to a slow follower, which resigned in its favor, without end.
 
 **Tests.** `leader_stays_while_all_syncs_take_1300_ms`, `elections_end_with_any_mix_of_slow_disks`, `failover_on_slow_disks_takes_a_few_syncs` and
-`leader_whose_disk_hangs_hands_over_to_a_slow_follower` failed before.
+`leader_whose_disk_hangs_hands_over_to_a_slow_follower` failed before. `elections_and_moves_end_after_random_faults_although_workers_stay_slow_or_distant` mixes these delays with all other faults.
 
 **Cost.** The delays are counted in ticks, so they are zero in a healthy cluster, whose timeouts are unchanged. A commit reads no clock for them.

@@ -342,9 +342,8 @@ async fn cluster_that_is_left_with_one_machine_serves_and_is_degraded() -> Resul
     Ok(())
 }
 
-/// Stops two of three nodes, and starts empty ones with `machine_flags` at their addresses. Then starts the two at new addresses, and
-/// returns whether they have kept their ids.
-async fn move_nodes_whose_addresses_are_reused(machine_flags: [&str; 2]) -> Result<bool> {
+/// Stops two of three nodes, and starts empty ones with `machine_flags` at their addresses. Then starts the two at new addresses.
+async fn move_nodes_whose_addresses_are_reused(machine_flags: [&str; 2]) -> Result<()> {
     let fixture = Fixture::start(3).await?;
     let (cluster, counter) = (&fixture.cluster, fixture.spawn_vat(COUNTER, None).await?);
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 1);
@@ -362,31 +361,41 @@ async fn move_nodes_whose_addresses_are_reused(machine_flags: [&str; 2]) -> Resu
         })
         .await?;
     }
+    let has_no_names = machine_flags == ["", ""];
+    let is_waiting = |index| read_log(&format!("new-{index}")).is_ok_and(|log| log.contains("the shard waits"));
+    wait_until(async || Ok(!has_no_names || (1..3).all(is_waiting))).await?;
     for index in 1..3 {
         let (address, directory) = (get_spare_address(&fixture, index, 2), cluster.get_data_directory(index));
         let arguments = format!("--seed {} --address {address} --data-directory {}", addresses[0], directory.display());
         processes.push(start_node(&fixture, &format!("moved-{index}"), &arguments)?);
     }
-    let is_superseded = || (1..3).any(|index| cluster.get_data_directory(index).join("superseded").exists());
+    let count_superseded =
+        || (1..3).filter(|&index| cluster.get_data_directory(index).join("superseded").exists()).count();
     let have_joined = || (1..3).all(|index| cluster.directory().join(format!("new-{index}/identity")).exists());
-    wait_for_map(&fixture, 0, |map| is_superseded() || map.nodes.len() == 5 && have_joined()).await?;
-    if is_superseded() {
-        return Ok(false);
+    let has_moved = |map: &ClusterMap| {
+        map.nodes.iter().any(|node| !addresses.iter().any(|old| old.to_string() == node.descriptor.address))
+    };
+    if has_no_names {
+        // The first one to return lets the other's replacement be rebuilt.
+        wait_for_map(&fixture, 0, |map| count_superseded() == 2 || has_moved(map)).await?;
+        assert!(count_superseded() < 2, "both moved nodes are superseded");
+    } else {
+        wait_for_map(&fixture, 0, |map| count_superseded() > 0 || map.nodes.len() == 5 && have_joined()).await?;
+        assert_eq!(count_superseded(), 0);
+        fixture.wait_for_status_text("healthy; 5 of 5 nodes are reachable").await?;
     }
     assert_eq!(call_method(&counter, "add", json!([1])).await?, 2);
-    fixture.wait_for_status_text("healthy; 5 of 5 nodes are reachable").await.map(|()| true)
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn other_machines_at_the_addresses_of_moving_nodes_get_new_ids() -> Result<()> {
-    assert!(move_nodes_whose_addresses_are_reused(["--machine new-1", "--machine new-2"]).await?);
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "a moved node is superseded")]
-async fn known_issue_unnamed_machines_at_the_addresses_of_moving_nodes_get_new_ids() {
-    assert!(move_nodes_whose_addresses_are_reused(["", ""]).await.unwrap(), "a moved node is superseded");
+async fn other_machines_at_the_addresses_of_moving_nodes_get_new_ids() -> Result<()> {
+    move_nodes_whose_addresses_are_reused(["--machine new-1", "--machine new-2"]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn unnamed_machines_at_the_addresses_of_moving_nodes_yield_to_the_intact_directories() -> Result<()> {
+    move_nodes_whose_addresses_are_reused(["", ""]).await
 }
 
 const FORMATION_RECORD_PATH: &str = "credentials/admin.toml.formed";

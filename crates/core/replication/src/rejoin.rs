@@ -451,6 +451,11 @@ impl Rejoin {
         })
     }
 
+    /// Returns whether a peer's log names worker `id` as an elector.
+    pub fn is_reported_elector(&self, id: WorkerId) -> bool {
+        self.reports.iter().any(|(_, report)| report.membership.electors().any(|elector| elector == id))
+    }
+
     /// Returns whether two reachable voters have reported complete logs, from which the rule allows a copy.
     pub fn has_complete_quorum(&self, worker: &WorkerState) -> bool {
         let sources = self.reports.iter().filter(|(peer, report)| {

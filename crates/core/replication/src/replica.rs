@@ -250,6 +250,10 @@ impl Replica {
         }
         match &mut self.phase {
             Phase::Rejoining(rejoin) => {
+                let is_on_new_disk = !self.log.is_complete() && !context.storage.may_have_kept_entries(context.shard);
+                if rejoin.is_waiting && is_on_new_disk && rejoin.is_reported_elector(context.worker.id) {
+                    context.worker.fencing.yield_to_rivals();
+                }
                 if self.download.is_none() {
                     rejoin.handle_tick(&self.log, context);
                 }

@@ -95,6 +95,8 @@ pub enum FencingMessage {
     Discontinuity(Discontinuity),
     /// The claim of another worker of the recipient's process.
     SiblingClaim(Claim),
+    /// Another worker of the recipient's process waits for the disk that its own has replaced.
+    SiblingAwaitsDisk,
 }
 
 pub struct Fencing {
@@ -117,6 +119,8 @@ pub struct Fencing {
     /// Whether the process started on an empty disk, and has since neither met a higher claim, nor finished a rejoin, nor
     /// been replaced itself.
     is_replacement: bool,
+    /// For this long, the process shows no rival that it is running, because that may have the disk for which it waits.
+    yield_duration: Duration,
     error: Option<FencingError>,
     is_record_changed: bool,
     /// The last write of the record until it is durable, and the time since the first such write.
@@ -143,6 +147,7 @@ impl Fencing {
             sibling_claim: None,
             takeover: None,
             is_replacement: previous_claim.is_none(),
+            yield_duration: Duration::ZERO,
             error: None,
             is_record_changed: true,
             pending_write: None,
@@ -192,6 +197,12 @@ impl Fencing {
     /// Returns whether this process knows that its epoch is not the highest. Its replicas must then stay silent.
     pub fn is_fenced(&self) -> bool {
         self.takeover.is_some() || self.error.is_some()
+    }
+
+    /// Lets a rival take over. Call it at every tick while a replica waits for data that an earlier disk of this worker has held.
+    pub fn yield_to_rivals(&mut self) {
+        self.yield_duration = TAKEOVER_DELAY;
+        self.outbox.extend(self.siblings.iter().map(|&id| (id, FencingMessage::SiblingAwaitsDisk)));
     }
 
     pub fn record_rejoin(&mut self) {
@@ -271,6 +282,8 @@ impl Fencing {
             {
                 self.is_replacement = false;
             }
+            FencingMessage::SiblingAwaitsDisk => self.yield_duration = TAKEOVER_DELAY,
+            FencingMessage::Rival { .. } if !self.is_replacement && !self.yield_duration.is_zero() => {}
             FencingMessage::Rival { epoch, .. } if epoch < self.own_epoch() && !self.is_fenced() => {
                 self.is_record_changed |= !self.own_claim.has_outlived(epoch.nonce());
                 self.own_claim.add_predecessors([epoch.nonce()]);
@@ -314,6 +327,7 @@ impl Fencing {
         if let Some((_, remaining_duration)) = &mut self.takeover {
             *remaining_duration = remaining_duration.saturating_sub(tick_interval);
         }
+        self.yield_duration = self.yield_duration.saturating_sub(tick_interval);
         if let Some((_, elapsed_duration)) = &mut self.pending_write {
             *elapsed_duration = elapsed_duration.saturating_add(tick_interval);
         }

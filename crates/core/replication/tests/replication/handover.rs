@@ -37,7 +37,7 @@ fn leader_stays_while_all_syncs_take_1300_ms() {
 
 /// Requires that no term begins once the first elections are over, with the current load and then with a steady one.
 #[track_caller]
-fn assert_elections_end(cluster: &mut Cluster, input: &str) {
+pub fn assert_elections_end(cluster: &mut Cluster, input: &str) {
     let sum_terms = |cluster: &Cluster| {
         let replicas = cluster.machines.iter().flat_map(|machine| &machine.process);
         replicas.flat_map(|process| process.replicator.get_status()).map(|status| status.term).sum::<u64>()
@@ -82,6 +82,21 @@ fn failover_on_slow_disks_takes_a_few_syncs() {
         cluster.kill_worker(0);
         let stall = cluster.measure_stall(seconds(60));
         assert!(stall < 10 * milliseconds(durations_ms[0].max(durations_ms[1])), "{durations_ms:?} ms: {stall:?}");
+    }
+}
+
+#[test]
+fn restarted_worker_gets_its_leaderships_back_on_equally_slow_disks() {
+    for duration_ms in [90, 150, 400] {
+        let mut cluster = Cluster::new(1, 3, 3);
+        cluster.start_all();
+        cluster.wait_until_converged();
+        cluster.machines.iter_mut().for_each(|machine| machine.sync_duration = milliseconds(duration_ms));
+        cluster.kill_worker(0);
+        cluster.run_for(seconds(10));
+        cluster.start_worker(0);
+        cluster.wait_until_converged();
+        assert_elections_end(&mut cluster, &format!("{duration_ms} ms"));
     }
 }
 

@@ -12,7 +12,8 @@ use kenvat_storage::DiskImage;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use crate::harness::{Cluster, Input, get_worker_id, get_worker_index, milliseconds};
+use crate::handover::assert_elections_end;
+use crate::harness::{Cluster, Input, get_worker_id, get_worker_index, milliseconds, seconds};
 
 const WORKER_COUNT: usize = 5;
 const SHARD_COUNT: usize = 3;
@@ -208,8 +209,8 @@ fn run_seed(seed: u64) {
     run_scenario(Scenario::new(seed, false));
 }
 
-fn run_scenario(mut scenario: Scenario) {
-    for _ in 0..FAULT_COUNT {
+fn inject_faults(scenario: &mut Scenario, fault_count: usize) {
+    for _ in 0..fault_count {
         let max_delay_ms = scenario.choose_value(&[5, 30, 200, 1000, 2000]);
         let delay = milliseconds(scenario.cluster.random.random_range(0..=max_delay_ms));
         scenario.cluster.run_for(delay);
@@ -219,6 +220,10 @@ fn run_scenario(mut scenario: Scenario) {
     }
     scenario.restore_communication();
     scenario.cluster.environment.network.fault_probability = 0.0;
+}
+
+fn run_scenario(mut scenario: Scenario) {
+    inject_faults(&mut scenario, FAULT_COUNT);
     scenario.cluster.machines.iter_mut().for_each(|machine| machine.sync_duration = milliseconds(1));
     scenario.cluster.start_all();
     // Delayed messages and slow syncs end within this time.
@@ -243,6 +248,32 @@ fn keeps_committed_entries_and_recovers_from_random_faults() {
 fn keeps_committed_entries_and_recovers_with_zones_and_five_replicas() {
     let has_failed = |&seed: &u64| catch_unwind(|| run_scenario(Scenario::new(seed, true))).is_err();
     let failed_seeds: Vec<_> = get_seeds().filter(has_failed).take(3).collect();
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
+}
+
+/// After the faults, each worker keeps a random duration of its syncs, and one is distant.
+fn run_with_lasting_delays(seed: u64) {
+    let mut scenario = Scenario::new(seed, false);
+    (scenario.cluster.options.demotion_timeout, scenario.cluster.environment.batch_bytes) = (seconds(5), 10);
+    (0..WORKER_COUNT).for_each(|index| scenario.cluster.kill_worker(index));
+    scenario.cluster.start_all();
+    inject_faults(&mut scenario, FAULT_COUNT / 6);
+    let durations_ms = [(); WORKER_COUNT].map(|()| scenario.choose_value(&[1, 1, 90, 400, 1300, 2500]));
+    let delay_ms = scenario.choose_value(&[0, 150, 350, 700]);
+    let cluster = &mut scenario.cluster;
+    (0..WORKER_COUNT).for_each(|index| cluster.machines[index].sync_duration = milliseconds(durations_ms[index]));
+    cluster.environment.network.input_delays.insert(get_worker_id(2), milliseconds(delay_ms));
+    cluster.start_all();
+    cluster.run_for(seconds(120));
+    let input = format!("seed {seed}, syncs of {durations_ms:?} ms, a delay of {delay_ms} ms");
+    assert_elections_end(cluster, &input);
+    assert!(cluster.placements.values().all(|placement| placement.outgoing.is_empty()), "{input}: a move goes on");
+}
+
+#[test]
+fn elections_and_moves_end_after_random_faults_although_workers_stay_slow_or_distant() {
+    let has_failed = |&seed: &u64| catch_unwind(|| run_with_lasting_delays(seed)).is_err();
+    let failed_seeds = Vec::from_iter(get_seeds().step_by(5).filter(has_failed).take(3));
     assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
 }
 

@@ -312,6 +312,25 @@ async fn unmount_two_disks(simulation: &Simulation) {
     }
 }
 
+/// The empty processes keep running, and each shares its links with the one that has the data.
+#[test]
+fn intact_directory_takes_over_from_a_running_replacement_that_waits_for_it() {
+    run_script(async |simulation| {
+        let workloads = set_up_workloads(simulation).await?;
+        unmount_two_disks(simulation).await;
+        simulation.cluster.borrow_mut().nodes[0].was_duplicated = true;
+        simulation.cluster.borrow_mut().swap_processes(0);
+        while get_count(simulation, SUPERSEDED) == 0 {
+            simulation.sleep(Duration::from_millis(250)).await;
+            simulation.cluster.borrow_mut().swap_processes(0);
+        }
+        let recovery = simulation.run_with_timeout(Duration::from_secs(30), simulation.wait_until(Cluster::is_ready));
+        recovery.await.expect("the intact directory is superseded, and the shards wait");
+        workloads[0].run_probe().await?;
+        workloads[0].verify_final_state().await
+    });
+}
+
 #[test]
 fn shards_wait_for_two_unmounted_disks_and_recover_with_them() {
     run_script(async |simulation| {
