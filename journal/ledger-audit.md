@@ -31,7 +31,7 @@ Anyone with a public facet can start rounds. A scan therefore takes one short st
 times the longest scan, and rounds are at least 20 ms plus 0.5 ms per shard apart. A round takes 4 messages per shard. While no round
 runs, a change of a balance pays one branch, and a message one comparison.
 
-At first, the audit of a small ledger took as long as the scan of the fullest shard. A round of up to 16 ledgers now scans only their records. After the `methods` group of
+At first, the audit of a small ledger took as long as the scan of the fullest shard. A round now scans only the records of [its ledgers](bugs/audit-time-is-quadratic.md). After the `methods` group of
 `bench operations`, that raised sequential audits from 5.6 to 21 per second, in one run each on a shared host. The rest is the pause between rounds and the wait for acknowledgments.
 
 ## Outages

@@ -76,7 +76,7 @@ pub enum AuditMessage {
     /// To a home, with the shards that the sums omit.
     Report(Vec<(VatId, u64, Sums)>, Vec<ShardId>),
 
-    /// From the coordinator to every shard except the listed ones. It has the round's ledgers if they are few.
+    /// From the coordinator to every shard except the listed ones. It has the round's ledgers; 0.4.0 omitted more than 16.
     Cut(u64, Vec<ShardId>, Option<Vec<VatId>>),
     /// The sender has counted its records, and its messages from before the cut have been applied. `max_peer` is the highest shard
     /// to which it had sent any.

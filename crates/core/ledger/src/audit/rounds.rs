@@ -12,9 +12,6 @@ use super::{
 
 /// The coordinator adds the sums of at most this many groups of shards.
 const MAX_GROUP_COUNT: usize = 64;
-/// With more ledgers in a round, the shards scan all of their records. A page can have rows of 128 ledgers, so reading all pages then
-/// costs less than reading the indexes.
-const MAX_SELECTED_LEDGER_COUNT: usize = 16;
 /// The pause after a round, as a multiple of its longest scan. Anyone can call `audit`, so this bounds what scans cost others.
 const PAUSE_FACTOR: u64 = 3;
 
@@ -171,7 +168,7 @@ impl<Step> Audit<Step> {
         };
         // This makes the round's number durable before any other shard learns it.
         self.observe_cut(round.number, host);
-        let ledgers = Some(round.list_ledgers()).filter(|ledgers| ledgers.len() <= MAX_SELECTED_LEDGER_COUNT);
+        let ledgers = Some(round.list_ledgers());
         for shard in round.list_shards() {
             round.await_shard(shard, now_us);
             self.messages.push((shard, AuditMessage::Cut(round.number, round.omitted_shards.clone(), ledgers.clone())));

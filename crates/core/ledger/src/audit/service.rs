@@ -20,6 +20,8 @@ use crate::store::{Store, Totals};
 const SCAN_RECORD_COUNT: usize = 512;
 /// All callers share a round, so the cost limiter charges the system account for it.
 const SCAN_STEP_COST: Duration = Duration::from_micros(100);
+/// Bounds the memory and the time of a selection. With more partitions in its round, a scan reads all records.
+const MAX_SELECTED_VAT_COUNT: usize = 1 << 14;
 
 struct ServiceHost<'a> {
     store: &'a mut Store,
@@ -46,6 +48,9 @@ impl AuditHost for ServiceHost<'_> {
         let mut vats = BTreeSet::from_iter(ledgers.iter().copied());
         for &ledger in ledgers {
             vats.extend(read_settings(ledger, self.host)?.iter().flat_map(|settings| &settings.partitions));
+            if vats.len() > MAX_SELECTED_VAT_COUNT {
+                return Ok(());
+            }
         }
         self.store.narrow_totals(&vats);
         Ok(())

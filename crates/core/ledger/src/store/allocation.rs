@@ -63,6 +63,11 @@ impl Allocator {
         let rows = state.read_value(ROW_STATE_KEY)?.map(|value| decode_value(&value)).transpose()?;
         Ok(Self { rows: rows.unwrap_or_default(), last_offer_id: None })
     }
+
+    /// Returns an upper bound of the local rows that have been used.
+    pub(super) fn get_used_row_count(&self) -> u32 {
+        self.rows.next_unused_index
+    }
 }
 
 fn get_row_count_key(account: AccountId) -> StateKey {

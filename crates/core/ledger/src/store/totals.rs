@@ -3,8 +3,9 @@
 //! The scan passes over the records in the order of their keys. A record ahead of it is counted just before its first change, and the
 //! scan then skips it. So each record is counted once, with the value that it had at the start.
 //!
-//! A scan for a few ledgers finds their pages through the indexes. Those show the present, but a page whose entries have changed has
-//! changed itself, and so is counted already.
+//! A scan for some ledgers finds their pages through the indexes. Those show the present, but a page whose entries have changed has
+//! changed itself, and so is counted already. A page can have rows of 128 ledgers, so the indexes can be much longer than the pages. Once
+//! the scan has read more of their entries than one pass over all pages would cost, it makes that pass instead.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{ControlFlow, RangeInclusive};
@@ -63,6 +64,8 @@ pub struct TotalsScan {
     position: StateKey,
     /// The further keys that are counted, including those that had no record at the start.
     counted_keys: BTreeSet<StateKey>,
+    /// The entries of the indexes that may still lead to counted pages.
+    remaining_repeat_count: usize,
 }
 
 impl TotalsScan {
@@ -172,9 +175,20 @@ impl TotalsScan {
                 self.count_stored_record(key, &value)?;
             } else if self.count_indexed_page(key, host)? {
                 record_count += PAGE_RECORD_COUNT;
+            } else {
+                self.remaining_repeat_count = self.remaining_repeat_count.saturating_sub(1);
             }
         }
         Ok((record_count, None))
+    }
+
+    /// Replaces the remaining ranges of the indexes by that of all pages.
+    fn abandon_indexes(&mut self) {
+        self.ranges.retain(|range| SCANNED_TABLES.contains(&range.start().table));
+        let end = *StateKey::get_prefix_range(PURSE_PAGES, &[]).end();
+        if self.position <= end {
+            self.ranges.push_front(self.position..=end);
+        }
     }
 }
 
@@ -183,7 +197,13 @@ impl Store {
     pub fn start_totals(&mut self) {
         let position = StateKey::new(SCANNED_TABLES[0], [0; 3]);
         let ranges = SCANNED_TABLES.map(|table| StateKey::get_prefix_range(table, &[])).into();
-        let mut scan = TotalsScan { totals: HashMap::default(), ranges, position, counted_keys: BTreeSet::new() };
+        let mut scan = TotalsScan {
+            totals: HashMap::default(),
+            ranges,
+            position,
+            counted_keys: BTreeSet::new(),
+            remaining_repeat_count: 0,
+        };
         self.holds.iterate_resident_holds().for_each(|hold| scan.count_hold(hold));
         self.pages.iterate_uncommitted_pages().for_each(|(key, page)| scan.count_page_once(key, page));
         self.totals_scan = Some(Box::new(scan));
@@ -194,6 +214,9 @@ impl Store {
     pub fn narrow_totals(&mut self, vats: &BTreeSet<VatId>) {
         let Some(scan) = &mut self.totals_scan else { return };
         scan.ranges.clear();
+        // Each ledger's treasury has a page of its own, which this omits. A few entries for each vat make up for that.
+        let page_count = self.allocator.get_used_row_count().div_ceil(ROWS_PER_PAGE) as usize;
+        scan.remaining_repeat_count = (page_count + vats.len()) * PAGE_RECORD_COUNT;
         for table in [LEDGER_PAGES, FACET_ACCOUNTS, ITEM_CHUNKS, ARCHIVED_HOLDS] {
             for vat in vats {
                 let (start, end) = StateKey::get_prefix_range(table, &[vat.0]).into_inner();
@@ -223,6 +246,8 @@ impl Store {
             };
             if SCANNED_TABLES.contains(&position.table) {
                 (scan.position, scan.counted_keys) = (position, scan.counted_keys.split_off(&position));
+            } else if scan.remaining_repeat_count == 0 {
+                scan.abandon_indexes();
             }
         }
         Ok(None)

@@ -118,6 +118,26 @@ fn audit_of_one_ledger_finds_its_lone_facet_and_reads_no_page_of_only_other_ledg
 }
 
 #[test]
+fn audit_of_ledgers_that_share_all_pages_costs_a_few_passes_over_them() {
+    let mut fixture = Fixture::with_ledger(UNITS, Quotas::default());
+    let ledgers = BTreeSet::from_iter((2..130).map(|index| VatId::new(SHARD, Role::Ledger, index)));
+    for &ledger in ledgers.iter().cycle().take(128 * 256) {
+        into_refusal(fixture.store.create_purse(NewPurse { ledger, ..NEW_PURSE }, OWNER, &mut fixture.host)).unwrap();
+    }
+    fixture.reopen_store();
+    let Fixture { store, host, .. } = &mut fixture;
+    let step_counts = [false, true].map(|is_narrowed| {
+        store.start_totals();
+        is_narrowed.then(|| store.narrow_totals(&ledgers));
+        let (step_count, totals) =
+            (1..).find_map(|count| store.advance_totals(64, host).unwrap().map(|totals| (count, totals))).unwrap();
+        assert!(ledgers.iter().all(|ledger| totals[ledger].purse_count == 256));
+        step_count
+    });
+    assert!(step_counts[1] <= 4 * step_counts[0], "the scans took {step_counts:?} steps");
+}
+
+#[test]
 fn offer_ids_differ_after_a_failover() {
     let mut fixture = Fixture::with_ledger(UNITS, Quotas::default());
     let ids = BTreeSet::from_iter((0..300).map(|index| {

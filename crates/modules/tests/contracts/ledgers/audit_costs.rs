@@ -5,7 +5,6 @@ use kenvat_interface::{Amount, Audit, NoArguments};
 use crate::market::{Market, UNITS};
 
 const SCAN_METRIC: &str = "background_work_ns_total";
-/// More ledgers than a round selects by their indexes.
 const LEDGERS_PER_REQUEST: usize = 32;
 
 /// Audits `ledger_count` empty ledgers in consecutive groups, as `kenvat audit` does, and returns the counted work per ledger.
@@ -20,10 +19,8 @@ fn measure_scan_ns_per_ledger(ledger_count: usize) -> u64 {
     (market.cluster().sum_metric(SCAN_METRIC) - initial_ns) / ledger_count as u64
 }
 
-/// See `journal/bugs/audit-time-is-quadratic.md`.
 #[test]
-#[should_panic(expected = "the work per ledger grows with the ledger count")]
-fn known_issue_audit_of_all_ledgers_takes_linear_work() {
+fn audit_of_all_ledgers_takes_linear_work() {
     let work_ns = [128, 1024].map(measure_scan_ns_per_ledger);
     assert!(work_ns[1] <= 2 * work_ns[0], "the work per ledger grows with the ledger count: {work_ns:?} ns");
 }
