@@ -17,7 +17,13 @@ would take a quarter of `max_sessions` from a shop whose sessions are all its cu
 
 **Cost.** A delegated offer has about 12 more bytes and an allocation, and an escrow keeps a weight in memory for each user with offers.
 
-**Open:** `token_exceeds_session_quota`. The replies that are in flight when a user reaches its share are still saved, with their references. Refusing
-one would lose the result of a call that has had its effect. Reserving the largest reply for each pending call would allow a few hundred calls,
-and any smaller reserve is a guess that larger replies defeat. The flow control would have to count by user.
-`known_issue_pipelined_replies_stay_within_the_share_of_their_user` shows it.
+## Replies in flight
+
+**Symptom.** In `token_exceeds_session_quota`, one batch of `get_contents` took more than the account's whole quota of references. The share applied only when a call was admitted, and a reply is always saved.
+
+**Fix.** Beyond a session's first 32, a delegated token's call of a wallet or a home needs room in its share for the largest wallet's contents for each pending call, and one of a ledger room for one reference each. The test is `pipelined_replies_stay_within_the_share_of_their_user`.
+
+**Cost.** With the default quota, a token can await 170,000 such calls of wallets.
+
+**Open.** A contract's replies, and large payloads, can still exceed the share. The same reserve for contracts was tried, and refused the calls of `caller_far_beyond_its_quota_gets_every_result`, whose results have no references. Refusing a reply would lose the result of a call that has had its effect, and reserving the largest reply would allow a few
+hundred calls. The flow control would have to count by user. `known_issue_large_pipelined_replies_stay_within_the_share_of_their_user` shows it.

@@ -5,10 +5,13 @@
 
 use std::time::Duration;
 
+use kenvat_interface::limits::MAX_WALLET_ENTRY_COUNT;
 use kenvat_protocol::session::{MAX_SAVED_EVENT_BYTES, MAX_SLOT_COUNT};
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{Role, Status, VatId};
-use kenvat_shard_state::{Failure, QUEUED_MESSAGE_BYTES, Quotas, StorageAllowance, Usage, check_lowered_limit};
+use kenvat_shard_state::{
+    BYTES_PER_WEIGHT, Failure, QUEUED_MESSAGE_BYTES, Quotas, StorageAllowance, Usage, check_lowered_limit,
+};
 use serde::{Deserialize, Serialize};
 
 use super::commands::ActiveSession;
@@ -25,6 +28,8 @@ const GUARANTEED_USAGE: SessionUsage =
 const GUARANTEED_BYTES: u64 = 96 << 10;
 /// Replaces it if the storage allowance does not cover that for all of the account's sessions.
 const MINIMAL_USAGE: SessionUsage = SessionUsage { pending_call_count: 1, event_bytes: 1, slot_bytes: 512 };
+/// What a delegated token's call of a built-in object reserves of its share of references: the contents of the largest wallet, all restricted.
+const RESERVED_REPLY_WEIGHT: u64 = 8 * MAX_WALLET_ENTRY_COUNT as u64;
 /// The rate and the burst at which an account's released commands pass its event quota on a shard.
 const RELEASED_COMMAND_INTERVAL: Duration = Duration::from_millis(1);
 const RELEASED_COMMAND_BURST: Duration = Duration::from_secs(1);
@@ -209,6 +214,25 @@ impl ActiveSession<'_, '_> {
         Err(Failure::new_refusal(Status::QuotaExceeded, reason))
     }
 
+    /// Fails unless the references in the replies that the session's user awaits will fit into its share, beside `slot_bytes`.
+    fn check_reply_reserve(&mut self, target: VatId, slot_bytes: u64, limit: u64) -> Result<(), Failure> {
+        let weight = match target.role() {
+            Some(Role::Kernel | Role::Account) => RESERVED_REPLY_WEIGHT,
+            Some(Role::Ledger) => 1,
+            // Nothing bounds a contract's reply, and a guess would refuse the calls whose replies have no references.
+            _ => return Ok(()),
+        };
+        let call_count = self.session.record.token.read_usage(self.services, self.context)?.sessions.pending_call_count;
+        if slot_bytes + 2 * call_count * weight * BYTES_PER_WEIGHT <= limit {
+            return Ok(());
+        }
+        let reason = format!(
+            "the replies to the token's {call_count} pending calls could exceed its share of max_session_event_bytes of {limit}; \
+             await some, or drop references"
+        );
+        Err(Failure::new_refusal(Status::QuotaExceeded, reason))
+    }
+
     /// Fails unless the account can wait for one more reply. Urgent calls have twice the quota, since open offers can fill it.
     pub fn check_pending_call_quota(&mut self, target: VatId, is_urgent: bool) -> Result<(), Failure> {
         let call_count = self.session.get_usage().pending_call_count + 1;
@@ -216,7 +240,10 @@ impl ActiveSession<'_, '_> {
         if call_count <= factor * self.get_guaranteed_usage()?.pending_call_count {
             return Ok(());
         }
-        let (usage, Quotas { max_pending_calls: limit, .. }) = self.read_account()?;
+        let (usage, Quotas { max_pending_calls: limit, max_session_event_bytes, .. }) = self.read_account()?;
+        if self.session.record.token.is_delegated() && !is_urgent {
+            self.check_reply_reserve(target, usage.session_slot_bytes, max_session_event_bytes)?;
+        }
         let mut lowered_limit = limit;
         // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
         if !is_urgent || target.role() != Some(Role::Ledger) {

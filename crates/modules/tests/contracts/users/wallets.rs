@@ -341,7 +341,25 @@ fn logins_of_one_wallet_share_its_part_of_each_quota() -> Result {
 /// See `journal/bugs/shares-by-token.md`.
 #[test]
 #[should_panic(expected = "the references of one user exceed its half")]
-fn known_issue_pipelined_replies_stay_within_the_share_of_their_user() {
+fn known_issue_large_pipelined_replies_stay_within_the_share_of_their_user() {
+    const QUOTA_BYTES: u64 = 1 << 20;
+    let mut market = Market::default();
+    let (purse, home) = (market.open_ledger(UNITS).treasury, market.home);
+    let registry = market.spawn_example(kenvat_modules::REGISTRY).root;
+    market
+        .call::<()>(registry, "put", &("purses", kenvat_interface::ByteString(Vec::new()), vec![purse; 250]))
+        .unwrap();
+    market.set_quota("alice", "max_session_event_bytes", QUOTA_BYTES);
+    let token = export_expiring_token(&mut market, registry, 1, DAY_US).unwrap();
+    let registry = market.open_session(token).unwrap();
+    let calls = Vec::from_iter((0..4096).map(|_| market.start_call(registry, "get", &("purses",))));
+    calls.into_iter().for_each(|call| _ = market.wait_for_reply::<()>(call));
+    let slot_bytes = market.query::<UsageReport>(home, "get_usage").usage["session_slot_bytes"];
+    assert!(slot_bytes <= QUOTA_BYTES * 3 / 4, "the references of one user exceed its half: {slot_bytes} bytes");
+}
+
+#[test]
+fn pipelined_replies_stay_within_the_share_of_their_user() {
     const QUOTA_BYTES: u64 = 1 << 20;
     let mut market = Market::default();
     let (ledger, home) = (market.open_ledger(UNITS), market.home);
