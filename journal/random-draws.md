@@ -26,5 +26,5 @@ A failure that depends on the draw is visible, and undoes the stake. Its caller 
 on a lower stake, and if it is replaced, the caller has a free retry. Only the contract can prevent both, by storing the draw in one turn and acting in a later one.
 The users of one account share its kept draw.
 
-Only the turn of a call keeps its draw. A reply, a timer and a continuation do not tell the kernel whose call they resume, so a draw that they kept would
+The turn of a call keeps its draw, and so does that of a reply which another account's call has awaited. A timer and a continuation do not tell the kernel whose call they resume, so a draw that they kept would
 [pass to the next caller](bugs/failed-draw-passes-to-other-account.md).

@@ -89,7 +89,13 @@ fn failed_draw_after_a_reply_does_not_pass_to_another_caller() {
 }
 
 #[test]
-#[should_panic(expected = "the caller got new draws")]
-fn known_issue_failed_draw_after_a_reply_is_kept_for_its_caller() {
+fn failed_draw_after_a_reply_is_kept_for_its_caller() {
     assert_eq!(collect_failed_draws_after_replies([BOB, BOB]).len(), 1, "the caller got new draws");
+}
+
+/// See `journal/bugs/failed-draw-passes-to-other-account.md`.
+#[test]
+#[should_panic(expected = "the caller got new draws")]
+fn known_issue_failed_draw_after_a_reply_is_kept_for_a_caller_of_the_owner() {
+    assert_eq!(collect_failed_draws_after_replies([ALICE, ALICE]).len(), 1, "the caller got new draws");
 }

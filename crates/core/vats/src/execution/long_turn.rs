@@ -171,9 +171,10 @@ impl Dispatcher<'_, '_> {
     pub fn defer_turn(&mut self, mut turn: Turn) -> Result<(), StateError> {
         let VatContext { state, runtime, .. } = &mut *self.context;
         let input = turn.to_input(self.vat.id, self.vat.record.account);
+        let origin = self.vat.instance.as_ref().and_then(|instance| instance.call_origins.find_origin(&input));
         let mut draw = match runtime.effects.draw.take() {
             Some(draw) => draw,
-            None => Draw::open(self.vat.id, &input, &self.shared.overlay, *state, &mut runtime.rng)?,
+            None => Draw::open(self.vat.id, &input, origin, &self.shared.overlay, *state, &mut runtime.rng)?,
         };
         draw.rewind_stream();
         match &mut turn.trigger {
@@ -387,7 +388,8 @@ impl Dispatcher<'_, '_> {
         checkpoint.iter().for_each(|checkpoint| self.finish_checkpoint(checkpoint, is_applied));
         if is_applied {
             let duration = progress.map_or(Duration::ZERO, |progress| progress.get_duration(self.context.clock.now));
-            let result = self.apply_outcome(account, outcome.turn, duration);
+            let input = long_turn.turn.to_input(self.vat.id, account);
+            let result = self.apply_outcome(&input, account, outcome.turn, duration);
             return self.finish_turn(&long_turn.turn, result);
         }
         self.context.runtime.effects = TurnEffects::default();

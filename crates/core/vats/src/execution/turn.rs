@@ -55,7 +55,7 @@ impl Dispatcher<'_, '_> {
             (self.vat.record.account, self.attempt_contract_turn(&input)?)
         };
         let Some(outcome) = outcome else { return self.defer_turn(turn.clone()) };
-        let result = self.apply_outcome(account, outcome, Duration::ZERO);
+        let result = self.apply_outcome(&input, account, outcome, Duration::ZERO);
         self.finish_turn(turn, result)
     }
 
@@ -181,7 +181,7 @@ impl Dispatcher<'_, '_> {
         };
         let (accounts, state, sink) = (&mut self.shared.accounts, &mut *self.context.state, &mut *self.sink);
         let overlay = Some(&self.shared.overlay);
-        let random_source = RandomSource::Worker(rng);
+        let random_source = RandomSource::Worker(rng, self.vat.get_instance().call_origins.find_origin(input));
         let environment = GuestEnvironment { executor, effects, accounts, state, overlay, random_source, sink };
         let outcome = call.run(self.vat.get_instance(), input, environment)?;
         self.fuel_used += outcome.scheduling_fuel;
@@ -194,6 +194,7 @@ impl Dispatcher<'_, '_> {
     #[inline]
     pub fn apply_outcome(
         &mut self,
+        input: &Input,
         account: AccountId,
         outcome: TurnOutcome,
         duration: Duration,
@@ -210,7 +211,9 @@ impl Dispatcher<'_, '_> {
         self.vat.turn_count += 1;
         self.vat.mean_turn_fuel = (self.vat.mean_turn_fuel * 15 + outcome.fuel_used) / 16;
         self.shared.counters.record_turn(self.vat, account, outcome.fuel_used, duration, self.context.clock.now);
-        let instance = self.vat.get_instance();
+        let (owner, instance) = (self.vat.record.account, self.vat.get_instance());
+        let messages = outcome.result.is_ok().then_some(&self.context.runtime.effects.messages[..]);
+        instance.call_origins.record_turn(input, owner, messages);
         instance.unexamined_use = Some(self.context.clock.now);
         instance.last_change = self.shared.batches.get_current();
         let extends_chain = outcome.result.is_ok() && self.context.runtime.effects.continuation == Some(false);

@@ -10,6 +10,7 @@ use super::eviction::{ModuleCharge, Retention};
 use super::loading::LoadCursor;
 use super::memory_holders::MemoryOwner;
 use crate::Shared;
+use crate::execution::random_draws::CallOrigins;
 use crate::management::upgrade::Transfer;
 use crate::scheduling::job_queues::JobLane;
 use crate::state::batches::BatchNumber;
@@ -35,6 +36,7 @@ pub struct Instance {
     pub is_frozen: bool,
     /// `Some` until the fields above are completely loaded.
     pub load_cursor: Option<Box<LoadCursor>>,
+    pub call_origins: CallOrigins,
     pub last_change: BatchNumber,
     /// The time of the last turn, unless the eviction queue has it already. A load counts as a use.
     pub unexamined_use: Option<Timestamp>,
@@ -56,6 +58,7 @@ impl Instance {
             timers,
             transfer,
             load_cursor,
+            call_origins: CallOrigins::default(),
             last_change,
             is_frozen: false,
             unexamined_use: Some(Timestamp::ZERO),

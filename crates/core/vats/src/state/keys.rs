@@ -7,7 +7,7 @@ use kenvat_protocol::{CodeHash, Role, ShardId, VatId, tables};
 
 pub const PAYOUT_COUNTERS_KEY: StateKey = StateKey::new(tables::PAYOUT_COUNTERS, [0; 3]);
 
-/// Indexed by account: the seed of the random bytes that a failed turn has drawn. Version 0.4.0 only deletes it with the vat.
+/// Indexed by account, or by its complement for the turn of a reply: the seed of the random bytes that a failed turn has drawn. Version 0.4.0 only deletes it with the vat.
 pub const SECTION_RETAINED_DRAW: u64 = 0;
 /// Indexed by the position in the ring of log entries.
 pub const SECTION_LOG: u64 = 1;

@@ -210,8 +210,8 @@ pub struct TurnHost<'a> {
 
 /// Where a turn's first draw gets its stream.
 pub enum RandomSource<'a> {
-    /// The worker's generator of seeds.
-    Worker(&'a mut ChaCha12Rng),
+    /// The worker's generator of seeds, and the account for which the turn handles a reply.
+    Worker(&'a mut ChaCha12Rng, Option<AccountId>),
     /// A job cannot read the state, so the worker has opened its stream.
     Job(&'a Draw),
 }
@@ -372,9 +372,9 @@ impl TurnHost<'_> {
 
     fn open_draw(&mut self) -> Result<Box<Draw>, StateError> {
         match &mut self.random_source {
-            RandomSource::Worker(seed_source) => {
+            RandomSource::Worker(seed_source, origin) => {
                 let overlay = self.overlay.expect("the worker has an overlay");
-                Draw::open(self.vat, self.input, overlay, self.state, seed_source)
+                Draw::open(self.vat, self.input, *origin, overlay, self.state, seed_source)
             }
             RandomSource::Job(draw) => Ok(Box::new((*draw).clone())),
         }
