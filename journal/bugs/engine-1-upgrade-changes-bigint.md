@@ -14,4 +14,5 @@ block the upgrade of each contract that keeps plain data under `unknown`. The te
 
 **Tests.** The two tests of "an upgrade from engine 1" in `sdk/typescript/test/engines.test.ts`.
 
-**Also open, in both engines.** A state omits each field whose value is `undefined`, so a record loses such a key. The test is `known_issue_upgrade_keeps_the_key_of_an_undefined_value_in_a_record`.
+**A key whose value is `undefined`.** Both engines omitted it from a state, so a record lost it. Engine 2 writes it, and keeps it wherever the new type is a record, a `Map` or `unknown` that permits `undefined`.
+Elsewhere it counts as absent, as before. The test is "an upgrade keeps the key of an undefined value in a record". Engine 1 writes nothing from which the key could be recovered.

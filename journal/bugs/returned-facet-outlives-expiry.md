@@ -15,6 +15,7 @@
 |---|---|
 | The list of methods | A lender that permits only `get_deposit_facet` wants the facet to permit `deposit`. The permission to call a method is the permission to have its result. |
 | The purse from `withdraw` | It is the caller's own, like a purse to which it could have transferred the amount. |
-| A contract's or a home's results, and those through a forwarder | The kernel cannot tell a right that derives from the target from one that the caller has stored there, such as its own purse in a registry. |
+| A contract's results, and those through a forwarder | The kernel cannot tell a right that derives from the target from one that the caller has stored there, such as its own purse in a registry, which it would then lose. A contract can also pass any reference as an argument of a call, so no rule for results would bind it. |
+| A home's results | A deployment with a temporary token passes them to its contracts, whose purses would expire with that token. |
 
-**Test.** `facet_expires_with_the_reference_that_has_returned_it` has a row for each method of a ledger that returns a reference. `known_issue_result_of_a_contract_expires_with_the_reference_that_was_called` shows the last row above.
+**Test.** `facet_expires_with_the_reference_that_has_returned_it` has a row for each method of a ledger that returns a reference. `known_issue_result_of_a_contract_expires_with_the_reference_that_was_called` shows the row of a contract's results.

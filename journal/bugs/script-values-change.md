@@ -24,5 +24,8 @@ the whole table of lines.
 **A wrong first fix.** Results first got all getters of their class. An independent test then took a purse through a `private` getter, behind an interface that did not declare it
 (`script_getter_leaks_private_purse`; the test is "a result reveals no getter of its class"). The encoder does not know a result's declared type, so it now sends none.
 
-**Open.** A field that an interface declares, and that a class implements as a getter, is therefore still missing:
-`known_issue_result_has_a_declared_field_that_its_class_implements_as_a_getter`. The fix is to encode results by their declared types.
+**The second fix.** The build lists, for each served method, the names that its result type declares and that are public getters of some class. Only for such a method, the runtime copies the result with those
+getters as fields. A private getter with one of those names fails the build. The test is "a result has the declared fields that its class implements as getters".
+
+**Open.** The arguments of a call, the result for `sendReply` and an exported state have no declared type at run time, and still lack such a field:
+`known_issue_argument_has_a_declared_field_that_its_class_implements_as_a_getter`.

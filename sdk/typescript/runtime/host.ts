@@ -27,6 +27,7 @@ interface Host {
   consumeReply(): void;
   /** Returns whether any code that can still continue waits for a promise. The time is proportional to the heap. */
   hasAwaitedPromise(): boolean;
+  isPromiseAwaited(promise: Promise<unknown>): boolean;
   /** Follows a failed `Continue` turn. Its `await` throws `error`, or without one, its job is dropped. */
   failWokenMethod(error?: Error): void;
   getRoot(index: number): Schema;

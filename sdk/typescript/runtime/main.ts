@@ -4,7 +4,7 @@ import { ADAPTERS, Mismatch } from "./agent.js";
 import * as api from "./api.js";
 import { referencePrototype, replyWhenSettled } from "./calls.js";
 import { scheduleCollection } from "./collection.js";
-import { addItem, createMap, createSet, decodeBignum, encodeBignum, listItems } from "./conversions.js";
+import { addItem, createMap, createSet, decodeBignum, encodeBignum, listItems, readGetters } from "./conversions.js";
 import { failTurn, reportRejections, throwRefusal, trackRejection } from "./errors.js";
 import { installGlobals } from "./globals.js";
 import { host } from "./host.js";
@@ -39,6 +39,7 @@ const hooks = [
   createMap,
   addItem,
   listItems,
+  readGetters,
   decodeBignum,
   encodeBignum,
 ];

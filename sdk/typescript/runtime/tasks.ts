@@ -22,6 +22,10 @@ const CLEANUP_REPEAT = 256;
 const CALL_ID = Symbol();
 
 const waiters = new Map<Word, Waiter>();
+/** The calls that have timed out, and that nothing awaits. They are no tasks, and only their promises keep their waiters. */
+const detachedWaiters = new Map<Word, WeakRef<Waiter>>();
+/** At this size, the entries whose promises are gone are deleted. */
+let maxDetachedCount = 0;
 
 export function countWaiters(): number {
   return waiters.size;
@@ -39,9 +43,28 @@ export function waitForReply(method: string, resultType: Schema, sendCall: (id: 
 }
 
 function takeWaiter(id: Word): Waiter | undefined {
-  const waiter = waiters.get(id);
-  waiters.delete(id);
+  const waiter = waiters.get(id) ?? detachedWaiters.get(id)?.deref();
+  if (!waiters.delete(id)) detachedWaiters.delete(id);
   return waiter;
+}
+
+/** Keeps a call that is never answered from being a task, and from staying in the heap, unless its `promise` is awaited again. */
+function detachCall(promise: Promise<unknown> & { [CALL_ID]?: number }): void {
+  const id = promise[CALL_ID] ?? 0;
+  const waiter = waiters.get(id);
+  if (!waiter || host.isPromiseAwaited(promise)) return;
+  if (detachedWaiters.size >= maxDetachedCount) {
+    for (const [otherId, reference] of detachedWaiters) if (!reference.deref()) detachedWaiters.delete(otherId);
+    maxDetachedCount = 2 * detachedWaiters.size + 16;
+  }
+  waiters.delete(id);
+  detachedWaiters.set(id, new WeakRef(waiter));
+  // `await`, `then` and the functions of `Promise` all read this property first.
+  const attachCall = () => {
+    if (detachedWaiters.delete(id)) waiters.set(id, waiter);
+    return Promise;
+  };
+  Object.defineProperty(promise, "constructor", { get: attachCall, configurable: true });
 }
 
 /** Returns the result of this turn's reply, or throws its error. */
@@ -106,15 +129,13 @@ export function sleep(delayMs: number): Promise<void> {
   return sleepUntil(getDeadlineUs(delayMs));
 }
 
-/** Throws `Timeout`, whose outcome is `unknown`, if `promise` takes longer than `timeoutMs`. It cannot cancel a call. */
+/** Throws `Timeout`, whose outcome is `unknown`, if `promise` takes longer than `timeoutMs`. It cannot cancel a call, so `promise` still gets the reply. */
 export function withTimeout<T>(promise: Promise<T>, timeoutMs: number): Promise<T> {
   let cancelTimeout = () => {};
   const result = new Promise<T>((resolve, reject) => {
     const stopWaiting = (message: string) => {
-      const error = new KenvatError(message, "Timeout");
-      // A call that is never answered would otherwise count as a task for ever.
-      takeWaiter((promise as { [CALL_ID]?: number })[CALL_ID] ?? 0)?.reject(error);
-      reject(error);
+      reject(new KenvatError(message, "Timeout"));
+      detachCall(promise);
     };
     const handleError = (error: unknown) => stopWaiting(`the timeout has failed: ${(error as Error).message}`);
     // After a timeout, an upgrade does not count these handlers as a task.

@@ -18,6 +18,11 @@ test("a mistake is reported with its file and line", () => {
       "class B { get total() { return 1; } }\nexport default class A { f = () => new B(); }",
       /:2: .*has the getter total/,
     ],
+    [
+      "class B { get purse() { return 1; } }\nclass C { private get purse() { return 1; } }\n" +
+        "export default class A { c = new C(); f = (): { purse: number } => new B(); }",
+      /:2: .*the private getter purse/,
+    ],
     ["// @ts-nocheck\nimport 'node:fs';\nexport default class A {}", /Could not resolve "node:fs"/],
   ];
   for (const [source, message] of cases) assert.throws(() => buildProject({ "src/contract.ts": source }), message);

@@ -49,8 +49,14 @@ test("an omitted argument selects its default, and null does not", async () => {
   assert.deepEqual(await Promise.all(fees), [5n, 5n, null]);
 });
 
-test("known_issue_result_has_a_declared_field_that_its_class_implements_as_a_getter", async () => {
-  assert.deepEqual(await contract.getBillWithTotal(), { price: 100n, fee: 7n });
+test("a result has the declared fields that its class implements as getters", async () => {
+  const bill = { price: 100n, fee: 7n, total: 107n };
+  assert.deepEqual(await contract.getBillWithTotal(), bill);
+  assert.deepEqual(await contract.listTotals(), { bills: [bill, null] });
+});
+
+test("known_issue_argument_has_a_declared_field_that_its_class_implements_as_a_getter", async () => {
+  assert.deepEqual(await contract.sendBill(contract), { price: 100n, fee: 7n });
 });
 
 test("a result reveals no getter of its class, and any thenable is awaited", async () => {

@@ -114,7 +114,7 @@ test("known_issue_upgrade_from_engine_1_keeps_a_bigint_under_unknown", async () 
   assert.throws(() => assert.equal(form, "bigint"), { actual: "number" });
 });
 
-test("known_issue_upgrade_keeps_the_key_of_an_undefined_value_in_a_record", async () => {
+test("an upgrade keeps the key of an undefined value in a record", async () => {
   const source = `
     export default class Limits {
       private limits: Record<string, bigint | undefined> = { ann: undefined, bob: 1n };
@@ -125,6 +125,25 @@ test("known_issue_upgrade_keeps_the_key_of_an_undefined_value_in_a_record", asyn
   const [alice, code] = [await new TestCluster().createAccount("alice"), buildProject({ "src/contract.ts": source })];
   const vat = await alice.deploy<{ listKeys(): string[] }>(code, [], { isUpgradable: true });
   await vat.upgrade(code);
-  const keys = await vat.root.listKeys();
-  assert.throws(() => assert.deepEqual(keys, ["ann", "bob"]), { actual: ["bob"] });
+  assert.deepEqual(await vat.root.listKeys(), ["ann", "bob"]);
+});
+
+test("an upgrade omits an undefined field that the new type does not permit", async () => {
+  const source = `
+    type State = { count: bigint; short: Record<string, bigint>; long: Record<string, bigint> };
+    export default class Limits {
+      private keys: string[] = [];
+      listKeys(): string[] { return this.keys; }
+      exportState(): unknown {
+        const long = Object.fromEntries(Array.from({ length: 200 }, (_, index) => [index, index ? undefined : 1n]));
+        return { count: 1n, removed: undefined, short: { ann: undefined, bob: 1n }, long };
+      }
+      static importState(state: State): Limits {
+        return Object.assign(new Limits(), { keys: [state, state.short, state.long].flatMap(Object.keys) });
+      }
+    }`;
+  const [alice, code] = [await new TestCluster().createAccount("alice"), buildProject({ "src/contract.ts": source })];
+  const vat = await alice.deploy<{ listKeys(): string[] }>(code, [], { isUpgradable: true });
+  await vat.upgrade(code);
+  assert.deepEqual(await vat.root.listKeys(), ["count", "short", "long", "bob", "0"]);
 });

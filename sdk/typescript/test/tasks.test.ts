@@ -9,8 +9,9 @@ const module = buildContract("test/contracts/batcher.ts");
 
 async function deployBatcher() {
   const cluster = new TestCluster();
-  const vat = await (await cluster.createAccount("alice")).deploy<Batcher>(module, [], { isUpgradable: true });
-  return { cluster, vat, batcher: vat.root };
+  const alice = await cluster.createAccount("alice");
+  const vat = await alice.deploy<Batcher>(module, [], { isUpgradable: true });
+  return { cluster, alice, vat, batcher: vat.root };
 }
 
 test("an upgrade waits for any code that awaits a promise, but not for a wait that has timed out", async () => {
@@ -45,10 +46,21 @@ test("known_issue_lock_that_is_handed_to_a_failing_method_is_released", async ()
   await assert.rejects(batcher.runLocked("none"), /no reply within/);
 });
 
-test("known_issue_promise_of_a_call_gets_its_reply_after_a_timeout", async () => {
+test("the promise of a call gets its reply after a timeout", async () => {
   const { batcher } = await deployBatcher();
-  await assert.rejects(batcher.awaitAfterTimeout(batcher), /no result within 1 ms/);
-  assert.equal(await batcher.getCount(), 1n);
+  assert.equal(await batcher.awaitAfterTimeout(batcher), 1n);
+});
+
+test("a call that has timed out is a task only while its promise is awaited", async () => {
+  for (const wait of ["before", "after", "never"] as const) {
+    const { cluster, alice, vat, batcher } = await deployBatcher();
+    const peer = (await alice.deploy<Batcher>(module)).root;
+    if (wait !== "never") await peer.start(peer, "callback");
+    await batcher.timeOutCall(peer, wait);
+    await cluster.advanceTime(100);
+    await vat.upgrade(module);
+    assert.equal(await batcher.getCount(), wait === "never" ? 0n : 1n, wait);
+  }
 });
 
 test("the await of a woken method throws after its turn has failed, and a second failure drops the method", async () => {

@@ -7,6 +7,7 @@ import { join } from "node:path";
 
 import ts from "typescript";
 
+import { listDeclaredGetters } from "./getters.js";
 import { findMethod, hasTag, isPublic, listMethods, listParameters, type Parameter } from "./methods.js";
 import { BuildError, listExports, SDK_DIRECTORY } from "./program.js";
 
@@ -43,6 +44,8 @@ type Field = [name: string, writeType: () => number];
 
 export const ANY_TYPE = 0;
 const [POSITIONAL_FLAG, EXTENSIBLE_FLAG, URGENT_FLAG, KEYED_FLAG] = [1, 2, 4, 256];
+/** In the option of a served method, it marks the offset of a name: the JSON array of the getters that its result declares. */
+const GETTERS_FLAG = 2 ** 31;
 /** Stops a generic type that expands for ever. */
 const MAX_TYPE_DEPTH = 200;
 /** In the order of `ADAPTERS` in runtime/agent.ts. */
@@ -279,7 +282,12 @@ export class SchemaWriter {
     return [Kind.Struct, flags, () => 0, ...this.listFieldOperands(fields)];
   }
 
-  private listMethodOperands(scriptName: string, wireName: string, writeType: () => number, option: number): Operand[] {
+  private listMethodOperands(
+    scriptName: string,
+    wireName: string,
+    writeType: () => number,
+    option: Operand,
+  ): Operand[] {
     return [() => this.writeName(scriptName), () => this.writeName(wireName), writeType, option];
   }
 
@@ -306,9 +314,11 @@ export class SchemaWriter {
         `expected an instance of a class or an object literal, found the type ${this.checker.typeToString(type)}`,
       );
     }
-    const records = listMethods(this.checker, type).map(({ symbol, wireName, signature }) =>
-      this.listMethodOperands(symbol.name, wireName, () => this.writeParameters(signature), 0),
-    );
+    const records = listMethods(this.checker, type).map(({ symbol, wireName, signature, resultType }) => {
+      const getters = listDeclaredGetters(this.program, resultType);
+      const option = getters.length > 0 ? () => GETTERS_FLAG + this.writeName(JSON.stringify(getters)) : 0;
+      return this.listMethodOperands(symbol.name, wireName, () => this.writeParameters(signature), option);
+    });
     if (findMethod(this.checker, type, "handleOffer")) records.push(...this.listAgentMethods(type));
     return this.writeRecord([records.length, ...records.flat()]);
   }

@@ -65,13 +65,18 @@ pub fn handle_call(input: &Input<'_>) -> JsResult<()> {
 }
 
 fn call_method(input: &Input<'_>, target: &Value, method: &Method) -> JsResult {
-    if method.option != 0 && !is_sent_by_escrow(input) {
+    let getters = method.find_getters();
+    if method.option != 0 && getters.is_none() && !is_sent_by_escrow(input) {
         reject_call(Status::Forbidden, "only an escrow can call an agent; use a purse's make_offer");
     }
     let arguments = Decoder::new(input.payload, input.handles, false).read_arguments(method.value_type);
     let arguments = arguments.unwrap_or_else(|mismatch| {
         reject_call(Status::InvalidArgument, &format!("{}: {}", method.wire_name.text(), mismatch.0))
     });
+    if let Some(names) = getters {
+        let result = target.call_method(method.script_name.get_atom(), &arguments)?;
+        return call_hook(Hook::ReadGetters, &[result, Value::from_text(names.bytes())]);
+    }
     match method.option {
         0 => target.call_method(method.script_name.get_atom(), &arguments),
         adapter => host::get_adapter(adapter).call_function(target, &arguments),

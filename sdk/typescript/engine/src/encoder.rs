@@ -215,7 +215,7 @@ impl Encoder {
             };
         }
         if value.is_plain_object() {
-            let parts = Value::from_items(value.list_fields()?.into_flattened());
+            let parts = Value::from_items(value.list_fields(self.purpose == Purpose::State)?.into_flattened());
             return self.write_collection(&parts, Collection::Object, depth);
         }
         if let Some(bytes) = value.get_bytes()? {

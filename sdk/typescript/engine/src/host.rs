@@ -34,6 +34,7 @@ pub enum Hook {
     CreateMap,
     AddItem,
     ListItems,
+    ReadGetters,
     DecodeBignum,
     EncodeBignum,
 }
@@ -105,6 +106,8 @@ const NATIVES: &[(&CStr, Native)] = &[
     }),
     (c"consumeReply", |_| Ok(Value::from_bool(get_input().forwardable_reply.take().is_some()))),
     (c"hasAwaitedPromise", |_| Ok(Value::from_bool(tasks::has_awaited_promise()))),
+    // SAFETY: the argument is a live value.
+    (c"isPromiseAwaited", |arguments| Ok(Value::from_bool(unsafe { JS_IsPromiseAwaited(arguments[0].raw()) }))),
     (c"failWokenMethod", |arguments| {
         tasks::fail_woken_method(&arguments[0]);
         Ok(Value::UNDEFINED)

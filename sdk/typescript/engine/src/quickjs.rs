@@ -157,6 +157,7 @@ unsafe extern "C" {
     pub fn JS_MoveFirstJob(runtime: Runtime, is_postponed: bool);
     pub fn JS_DropPostponedJob(context: Context);
     pub fn JS_FailPostponedJob(context: Context, error: RawValue);
+    pub fn JS_IsPromiseAwaited(promise: RawValue) -> bool;
     pub fn JS_HasAwaitedPromise(runtime: Runtime) -> bool;
     pub fn JS_VisitOpaques(
         runtime: Runtime,

@@ -8,6 +8,7 @@ use crate::quickjs::Atom;
 use crate::value::{Value, intern_name};
 
 const METHOD_WORDS: usize = 4;
+const GETTERS_FLAG: u32 = 1 << 31;
 
 pub static WORDS: VatLocal<Cell<&'static [Cell<u32>]>> = VatLocal(Cell::new(&[]));
 
@@ -174,8 +175,15 @@ pub struct Method {
     pub wire_name: Name,
     /// The parameters of a served method, or the result of a remote one.
     pub value_type: Type,
-    /// The index of a served method's adapter in the runtime, or the flags of a remote one.
+    /// The index of a served method's adapter in the runtime, or the flags of a remote one. See also [`Self::find_getters`].
     pub option: u32,
+}
+
+impl Method {
+    /// Returns the JSON array of the fields of a served method's result that may be getters.
+    pub fn find_getters(&self) -> Option<Name> {
+        self.option.checked_sub(GETTERS_FLAG).map(Name)
+    }
 }
 
 impl Interface {

@@ -253,7 +253,7 @@ impl Value {
     }
 
     /// Returns the name and the value of each own enumerable property that is not `undefined`.
-    pub fn list_fields(&self) -> JsResult<Vec<[Self; 2]>> {
+    pub fn list_fields(&self, includes_undefined: bool) -> JsResult<Vec<[Self; 2]>> {
         let (mut keys, mut count) = (ptr::null_mut(), 0);
         check_code(call_quickjs!(
             JS_GetOwnPropertyNames,
@@ -268,7 +268,9 @@ impl Value {
             let value = Self::from_result(call_quickjs!(JS_GetProperty, self.0, atom))?;
             Ok([Self::from_owned(call_quickjs!(JS_AtomToString, atom)), value])
         };
-        let is_present = |field: &JsResult<[Self; 2]>| !field.as_ref().is_ok_and(|[_, value]| value.is_undefined());
+        let is_present = |field: &JsResult<[Self; 2]>| {
+            includes_undefined || !field.as_ref().is_ok_and(|[_, value]| value.is_undefined())
+        };
         let fields = (0..count as usize).map(read_field).filter(is_present).collect();
         call_quickjs!(JS_FreePropertyEnum, keys, count);
         fields

@@ -48,6 +48,14 @@ export default class Batcher {
     return count;
   }
 
+  /** Counts the reply to a call that times out, if it awaits that before or after the timeout. */
+  timeOutCall(peer: Remote<Batcher>, wait: "before" | "after" | "never"): void {
+    const reply = peer.countAfterRelease();
+    const countReply = async () => void (await reply, this.count++);
+    if (wait === "before") void countReply();
+    void withTimeout(reply, 1).catch(() => wait === "after" && countReply());
+  }
+
   release(): void {
     this.batch.resolve();
   }

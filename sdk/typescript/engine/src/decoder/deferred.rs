@@ -7,7 +7,7 @@ use core::cell::Cell;
 use kenvat_abi::Handle;
 use minicbor::data::Type as Head;
 
-use super::{Decoder, Entries, Mismatch, Result, convert_with_hook, create_mismatch};
+use super::{Decoder, Entries, Mismatch, Result, convert_with_hook, create_mismatch, permits_undefined};
 use crate::host::Hook;
 use crate::schema::{Kind, Type};
 use crate::state::format::{Collection, Hint, MAX_UNDEFERRED_ITEM_COUNT};
@@ -62,6 +62,16 @@ impl<'a> Decoder<'a> {
         self.has_hint(Hint::Map) || self.cbor.probe().tag().is_ok_and(|tag| tag.as_u64() == Collection::Map as u64)
     }
 
+    /// In a state, treats the next value of an object as absent if it is `undefined`, unless a collection of `item_type` can keep it.
+    pub(super) fn skip_undefined_field(&mut self, item_type: Option<Type>) -> Result<bool> {
+        let is_undefined = self.tables.is_some() && self.cbor.datatype()? == Head::Undefined;
+        let is_absent = is_undefined && !item_type.is_some_and(permits_undefined);
+        if is_absent {
+            self.cbor.skip()?;
+        }
+        Ok(is_absent)
+    }
+
     /// Returns whether the next array or map is a deferred one whose items have not arrived.
     pub(super) fn awaits_items(&self) -> Result<bool> {
         Ok(self.tables.as_ref().is_some_and(|tables| tables.item_ranges.is_none())
@@ -89,6 +99,9 @@ impl<'a> Decoder<'a> {
         };
         let add_context = |mismatch: Mismatch| mismatch.add_context("in a long collection");
         let key = if part_count > 1 { self.read_value(key_type).map_err(add_context)? } else { Value::UNDEFINED };
+        if collection.is_plain_object() && self.skip_undefined_field(Some(item_type))? {
+            return Ok(());
+        }
         let item = self.read_value(item_type).map_err(add_context)?;
         if key.is_string() || !collection.is_plain_object() {
             convert_with_hook(Hook::AddItem, &[collection, key, item]);
@@ -116,9 +129,8 @@ impl<'a> Decoder<'a> {
             Kind::Any if tag == Collection::Array as u64 => (create_array(), Type::ANY, Type::ANY),
             Kind::Any => (Value::create_object(), Type::ANY, Type::ANY),
             Kind::Tuple(fields) if is_long(fields.iter().len()) => return Err(self.request_all_items()),
-            Kind::Struct(layout) if is_long(layout.fields().iter().len()) || layout.is_extensible() => {
-                return Err(self.request_all_items());
-            }
+            // Its further fields may all be `undefined`.
+            Kind::Struct(_) => return Err(self.request_all_items()),
             _ => return Err(create_mismatch(kind, "a long collection")),
         };
         let collection = entry.0.clone();

@@ -105,6 +105,13 @@ impl Item {
     }
 }
 
+fn permits_undefined(value_type: Type) -> bool {
+    match value_type.get_kind() {
+        Kind::Union(members) => members.iter().any(|[member]| permits_undefined(Type(member.get()))),
+        kind => matches!(kind, Kind::Any | Kind::Undefined),
+    }
+}
+
 fn join_names(fields: Fields) -> String {
     Vec::from_iter(fields.iter().map(|(name, _)| name.text())).join(", ")
 }
@@ -379,12 +386,7 @@ impl<'a> Decoder<'a> {
     }
 
     fn read_absent(&mut self, value_type: Type) -> Result {
-        let is_undefined = |value_type: Type| matches!(value_type.get_kind(), Kind::Any | Kind::Undefined);
-        let is_optional = match value_type.get_kind() {
-            Kind::Union(members) => members.iter().any(|[member]| is_undefined(Type(member.get()))),
-            _ => is_undefined(value_type),
-        };
-        if is_optional {
+        if permits_undefined(value_type) {
             return Ok(Value::UNDEFINED);
         }
         self.loss.conversion_count += 1;
@@ -457,6 +459,9 @@ impl<'a> Decoder<'a> {
         for _ in 0..entries.count {
             self.begin_entry(&entries)?;
             let key = self.read_field_name()?;
+            if self.skip_undefined_field(None)? {
+                continue;
+            }
             match fields.iter().enumerate().find(|(_, (name, _))| name.bytes() == key) {
                 Some((index, (name, _))) if values[index].is_some() => return Err(create_repeat_mismatch(name.text())),
                 Some((index, (name, field_type))) => {
@@ -516,10 +521,14 @@ impl<'a> Decoder<'a> {
             Kind::Record(value_type) => return self.read_record(value_type),
             _ => (Type::ANY, Type::ANY, !self.is_marked_as_map()),
         };
+        let was_object = !self.is_marked_as_map();
         let (entries, mut parts) = (self.begin_collection(Item::Map)?, Vec::new());
         for index in 0..entries.count {
             self.begin_entry(&entries)?;
             let key = self.read_value(key_type).map_err(|mismatch| mismatch.add_index("key", index))?;
+            if was_object && self.skip_undefined_field(Some(value_type))? {
+                continue;
+            }
             let value = self.read_value(value_type).map_err(|mismatch| mismatch.add_index("value", index))?;
             is_object &= key.is_string();
             parts.extend([key, value]);
@@ -540,6 +549,9 @@ impl<'a> Decoder<'a> {
         for _ in 0..entries.count {
             self.begin_entry(&entries)?;
             let key = self.read_field_name()?;
+            if self.skip_undefined_field(Some(value_type))? {
+                continue;
+            }
             let value = self.read_value(value_type).map_err(|mismatch| mismatch.add_context(quote_text(key)))?;
             if !object.define_named_field(key, value) {
                 return Err(create_repeat_mismatch(&quote_text(key)));
