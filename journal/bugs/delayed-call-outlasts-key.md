@@ -13,9 +13,9 @@ also forgets no key for 8 s, so a repeat that has waited for it gets the first o
 
 A call also waits in its client while its session's shard is down. All three clients and the gateway therefore send its age with each repeat, from 1 s on.
 
-An age omits the time for which the request then lies in a socket or a proxy. The clients therefore learn the cluster's time, the Rust client by a request every 10 s of use and the others from
+An age omits the time for which the request then lies in a socket or a proxy. The clients therefore learn the cluster's time, the Rust client by a request in each second of use and the others from
 a header of each answer, and send the time at which the call was made. That needs no correct clock of theirs. A time that is over 2 s ahead counts as arbitrarily old, and one that is too early, as after a
-suspended laptop, at worst gets one call refused. For a request without a time, the gateway adds what it knows: the wait since its headers, and for 3 s after its process was paused, that whole pause.
+suspended laptop or a step of the clocks, gets calls refused until the next answer, if keys of their account have expired. For a request without a time, the gateway adds what it knows: the wait since its headers, and for 3 s after its process was paused, that whole pause.
 
 **Cost.** A client's call of one of the six methods that take a key has 7 more bytes. A gateway wakes every 2 s, and each answer has one more header.
 

@@ -67,7 +67,7 @@ impl Client {
         Ok(Self { shared: Shared::start(profile.addresses.clone(), connector, options) })
     }
 
-    /// Returns a lower bound of the cluster's Unix time in milliseconds, once a node has reported that.
+    /// Returns a lower bound of the cluster's Unix time in milliseconds, if a node has reported that in the last 3 s.
     pub fn get_cluster_time_ms(&self) -> Option<u64> {
         self.shared.get_cluster_time_ms()
     }

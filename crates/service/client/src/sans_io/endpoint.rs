@@ -139,9 +139,9 @@ impl<T> Endpoint<T> {
         }
     }
 
-    /// Returns a lower bound of the cluster's time, if a node has reported that.
+    /// Returns a lower bound of the cluster's time, if a node has just reported that.
     pub fn get_cluster_time_ms(&self, now: Timestamp) -> Option<u64> {
-        self.cluster_time.get_time_ms(now)
+        self.cluster_time.get_recent_time_ms(now)
     }
 
     /// Reports a closed connection or a failed attempt.
