@@ -16,7 +16,7 @@ use crate::message::{LeaderEligibility, LogSegment, RaftMessage};
 const PROBE_DELAY: Duration = Duration::from_millis(200);
 /// The idle time after which a probe carries the commit index, so that the follower can apply and compact its log.
 const COMMIT_FLUSH_DELAY: Duration = Duration::from_millis(500);
-/// The time without a response after which a follower is no longer in sync.
+/// The time without a response, beyond that of its last acknowledgment, after which a follower is no longer in sync.
 pub const LAGGING_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time without being in sync after which a follower is reported as lagging, and may be [`MemberHealth::Slow`].
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -160,7 +160,7 @@ impl Follower {
 
     fn time_acknowledgment(&mut self, progress: &Progress, log: &ReplicaLog, tick_interval: Duration) {
         if let Some((_, delay)) = self.timed_append.take_if(|(index, _)| *index <= progress.matched) {
-            self.last_acknowledgment_delay = delay;
+            self.last_acknowledgment_delay = delay.min(CATCH_UP_TIMEOUT);
         }
         // A probe has no known end, so any progress answers it.
         let index =
@@ -173,7 +173,7 @@ impl Follower {
     /// Returns the time that its link and its disk take for an append. It is zero below one tick.
     pub fn get_acknowledgment_delay(&self) -> Duration {
         let current_delay = self.timed_append.map_or(Duration::ZERO, |(_, delay)| delay);
-        self.last_acknowledgment_delay.max(current_delay).min(CATCH_UP_TIMEOUT)
+        self.last_acknowledgment_delay.max(current_delay.min(CATCH_UP_TIMEOUT))
     }
 
     pub fn is_catch_up_overdue(&self, progress: &Progress, log: &ReplicaLog) -> bool {
@@ -205,7 +205,8 @@ impl Follower {
         }
         // A worker with an older placement may still be told to erase its replica, so it is not promoted.
         let is_placed = self.placement_version >= membership.placement_version || membership.voters.contains(&self.id);
-        let is_responsive = is_reachable && is_placed && self.unanswered_duration < LAGGING_TIMEOUT;
+        let is_responsive =
+            is_reachable && is_placed && self.unanswered_duration < LAGGING_TIMEOUT + self.last_acknowledgment_delay;
         let has_copied_backlog = progress.state == ProgressState::Replicate
             && self.return_index.is_some_and(|index| progress.matched >= index);
         if is_responsive && is_streaming(progress, log) {

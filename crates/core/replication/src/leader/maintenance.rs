@@ -193,8 +193,7 @@ impl Leader {
         let (worker, follower) = (&context.worker, self.find_follower(successor).expect("a successor is a follower"));
         let is_prepared = !follower.confirmation_lifetime.is_zero()
             || follower.preparation_duration >= worker.options.preparation_timeout;
-        let is_stable = follower.in_sync_duration >= worker.options.handover_delay
-            || worker.is_excluded && worker.peers.get_eligibility(successor) == LeaderEligibility::SlowDisk;
+        let is_stable = follower.in_sync_duration >= worker.options.handover_delay;
         worker.eligibility == LeaderEligibility::Resigning
             || worker.eligibility == LeaderEligibility::Degraded
                 && (is_prepared || follower.preparation_duration >= PREPARATION_INTERVAL)

@@ -101,6 +101,23 @@ fn restarted_worker_gets_its_leaderships_back_on_equally_slow_disks() {
 }
 
 #[test]
+fn move_ends_although_commits_outlast_the_time_for_which_a_slow_learner_counts_as_in_sync() {
+    for durations_ms in [[1300, 1300, 2500, 2500], [1300, 400, 2500, 2500], [1200; 4], [2500; 4]] {
+        let mut cluster = Cluster::with_one_shard(4);
+        for (machine, duration_ms) in cluster.machines.iter_mut().zip(durations_ms) {
+            machine.sync_duration = milliseconds(duration_ms);
+        }
+        cluster.move_shard(SHARD, &[0, 1, 3]);
+        cluster.run_for(seconds(120));
+        let change_count = cluster.sum_metric("replication_membership_changes_total");
+        assert!(
+            cluster.placements[&SHARD].outgoing.is_empty() && change_count <= 5,
+            "{durations_ms:?}: {change_count}"
+        );
+    }
+}
+
+#[test]
 fn leader_whose_disk_hangs_hands_over_to_a_slow_follower() {
     let mut cluster = Cluster::with_one_shard(3);
     (1..3).for_each(|index| cluster.machines[index].sync_duration = milliseconds(600));

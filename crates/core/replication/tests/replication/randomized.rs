@@ -267,7 +267,8 @@ fn run_with_lasting_delays(seed: u64) {
     cluster.run_for(seconds(120));
     let input = format!("seed {seed}, syncs of {durations_ms:?} ms, a delay of {delay_ms} ms");
     assert_elections_end(cluster, &input);
-    assert!(cluster.placements.values().all(|placement| placement.outgoing.is_empty()), "{input}: a move goes on");
+    let have_moves_ended = cluster.placements.values().all(|placement| placement.outgoing.is_empty());
+    assert!(have_moves_ended, "{input}: a move goes on\n{}", cluster.describe_state());
 }
 
 #[test]

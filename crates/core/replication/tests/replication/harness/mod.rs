@@ -344,7 +344,7 @@ impl Cluster {
         self.machines.iter().enumerate().filter_map(|(index, machine)| Some((index, machine.process.as_ref()?)))
     }
 
-    fn describe_state(&self) -> String {
+    pub fn describe_state(&self) -> String {
         let mut lines = vec![format!("at {:?}, lost {:?}", self.environment.now, self.lost_workers)];
         for (&shard, placement) in &self.placements {
             lines.push(format!("{placement:?}"));
