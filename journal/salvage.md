@@ -57,7 +57,9 @@ home's count fails if that shard is damaged too, so each loss skips 4,096 genera
 The lost turns are on no disk. A peer keeps only their effects and a count, so the salvage cannot tell which debit paid a credit, or which of the calls that will run again has run before. Undoing the
 peers' turns too would lose confirmed turns of intact shards, and their replicas keep no earlier state. It can only freeze the ledgers that do not balance. `known_issue_forced_salvage_creates_no_units` shows it.
 
-A loss during the conversion of the ledgers is refused, because a shard that is behind the others could never finish it. No fix was tried:
+A loss during the conversion of the ledgers is refused, because a shard that is behind the others could never finish it. A shard that had frozen could
+import on a late command. One that was still draining has messages of the old protocol for ledgers that no longer exist, and that is the state of any snapshot from before the update. The cluster serves nothing
+while it converts, so a backup from just before has every confirmed turn. No fix was built:
 `known_issue_loss_during_the_conversion_of_ledgers_is_salvaged`.
 
 ## Measurements

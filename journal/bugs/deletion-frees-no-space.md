@@ -25,3 +25,6 @@ There, a merge may write 19 bytes for each that it frees, and tables are not rec
 `known_issue_table_whose_live_values_exceed_the_available_space_shrinks` shows that.
 
 **Tests.** `crates/core/storage/tests/storage/reclamation.rs` and `follower_with_a_nearly_full_disk_frees_deleted_values`.
+
+A fix needs no new format, but was not built. A merge could write the live values of a table's last blocks to a new table, and then shorten the old file. Each such step needs two manifests and two copies of
+the index, because the index lies behind the blocks that it frees, and it must wait for every reader of the old table. Quotas reserve the room for a merge, so only other programs' files cause this state.

@@ -23,3 +23,6 @@ shows it. An upgrade to a rebuilt module protects the objects that are created a
 **Closed** with the [salvage](../salvage.md). A forced one suspends the contracts of damaged shards whose modules do not promise to follow `id_epoch`. Test: `reference_to_a_lost_object_or_vat_reaches_no_new_one`.
 
 If the operator resumes such a contract, the id recurs, for the reason above: `known_issue_resumed_old_contract_gives_no_new_object_the_id_of_a_lost_one`.
+
+A kernel that translated the ids of such a contract would not help. When the contract next exports the id 7, that is either an object from before the loss, whose holders must reach it, or a new one, which they must not.
+Only its heap differs between the two, in a place that depends on its compiler. The kernel can end all earlier references or none, and the suspension is the first choice until an upgrade.

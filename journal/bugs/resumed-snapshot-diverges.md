@@ -37,3 +37,6 @@ This stays open, as `known_issue_snapshot_that_is_resumed_at_once_makes_no_quoru
 history C was paused for a second. In the other it committed with A, and was then reset to its snapshot. The memories and disks of B and C are the same in both, and so is their link,
 which a second of silence does not close. So any rule that stops the second history stops the first, which is a short pause and a failover. A lower limit than 2 s only moves
 the boundary, and turns each scheduling delay above it into a wait for A. A generation id of the hypervisor would be evidence, but a process cannot rely on having one.
+
+**The attempt.** With `MAX_PAUSE` at 200 ms, two ticks, that test passes, because its snapshot is older. `short_stalls_and_a_short_stall_of_the_whole_host_cause_no_election` then fails: every such stall
+makes all replicas rejoin, and [stops their shards](intact-quorum-waits.md) if a voter has just failed. A commit takes milliseconds, so a faster resumption still loses turns. It was undone.

@@ -19,3 +19,5 @@ cluster. Test: `rolled_back_founder_forms_no_second_cluster_for_an_operator_who_
 
 **What remains.** A machine with neither file has no evidence, and neither has any reachable node: this is exactly a first formation. A file that permits the first formation, and is deleted by it, would be
 copied with the profile. `known_issue_rolled_back_founder_forms_no_second_cluster_without_any_local_file` shows it.
+
+A record inside the profile, as a comment, would pass that test. It would not help a profile that was copied before the formation, which is when the manual says to back it up.

@@ -11,4 +11,5 @@ then found it lagging, undid the step, and began again at its next response.
 
 **Test.** `move_ends_although_commits_outlast_the_time_for_which_a_slow_learner_counts_as_in_sync` failed before, with 15 changes.
 
-**Not this bug.** In seed 541 the load exceeds the new replica's disk, which [never catches up](snapshot-outrun-by-log.md).
+**Not this bug.** In seed 541 the load exceeds the new replica's disk, which [never catches up](snapshot-outrun-by-log.md). Seed 871 fails too: such a disk's
+leader hands over once, after 276 s, when its backlog has delayed a write for 10 s. The test's 20 seeds include neither.

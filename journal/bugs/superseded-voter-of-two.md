@@ -28,3 +28,7 @@ with a third node does not help either, because A cannot reach that node.
 **The old disk** stays open, as the model check `known_issue_two_voters_are_safe_if_the_duplicate_or_the_other_voter_starts_from_an_old_disk`. A on its old disk and B's woken process
 are exactly as after a restart of A while the third replica is down, and every trace of B' is on the two lost disks. The control group could record B', but in a cluster of three it has the same two
 voters. In a larger one that would work, if each rejoin of two voters waited for the control group; this was not built.
+
+**The attempt.** If every rejoin of a voter awaits the learners, as that of an empty one does, the model check passes, with 317,201 states. But no voter can then restart while a demoted replica is down, which is the
+purpose of the demotion: `silent_replica_is_demoted_so_that_it_blocks_no_restart` and `two_voters_serve_after_a_pause_that_follows_the_demotion_of_the_third` fail. It was undone. Awaiting the control group instead has the same
+price in a cluster of three, and in a larger one breaks the promise that shards recover without a control quorum.

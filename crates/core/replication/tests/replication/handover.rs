@@ -47,7 +47,7 @@ pub fn assert_elections_end(cluster: &mut Cluster, input: &str) {
         cluster.run_for(seconds(45));
         let (initial_sum, start) = (sum_terms(cluster), cluster.environment.now);
         cluster.run_for(seconds(45));
-        assert_eq!(sum_terms(cluster), initial_sum, "{input}: terms still begin");
+        assert_eq!(sum_terms(cluster), initial_sum, "{input}: terms still begin\n{}", cluster.describe_state());
         let has_commits = cluster.environment.histories.values().all(|history| history.last_commit_time > start);
         assert!(has_commits || interval.is_none(), "{input}");
     }
