@@ -87,8 +87,8 @@ test(
       return send(url, request);
     };
     const home = await cluster.openHome({ transport });
-    // A node that has just connected to the cluster may not know its time yet.
-    while (!timeMs) await home.getAccount();
+    // A slow answer has no time.
+    for (let count = 0; count < 1000 && !timeMs; count++) await home.getAccount();
     assert.ok(Math.abs(timeMs - getTimeMs()) < 600_000, `the time is ${timeMs}`);
   },
 );

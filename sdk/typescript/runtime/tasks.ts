@@ -64,7 +64,7 @@ function detachCall(promise: Promise<unknown> & { [CALL_ID]?: number }): void {
     if (detachedWaiters.delete(id)) waiters.set(id, waiter);
     return Promise;
   };
-  Object.defineProperty(promise, "constructor", { get: attachCall, configurable: true });
+  Reflect.defineProperty(promise, "constructor", { get: attachCall, configurable: true });
 }
 
 /** Returns the result of this turn's reply, or throws its error. */
