@@ -26,6 +26,8 @@ const BATCH_DELAY_MS = 10;
 const MAX_REQUEST_COUNT = 32;
 /** A node can answer before it has passed a command on, and then lose it or be cut off from the cluster. */
 const ADMISSION_TIMEOUT_MS = 3000;
+/** Advice lasts this much longer while commands await their admission. */
+const MAX_STALL_TIME_MS = 3000;
 /** A command counts as refused once its request has failed this often while empty batches succeeded. */
 const MAX_REFUSAL_COUNT = 8;
 const POSITION_CHECK_INTERVAL_MS = 5000;
@@ -132,7 +134,11 @@ export class Pipeline {
 
   /** Whether the cluster's advice lets an ordinary call pass. All clients shed at the same moments of the wall clock. */
   get isAdmissionOpen(): boolean {
-    if (!this.#advice || performance.now() >= this.#advice.expiryMs) return true;
+    // The next page renews or ends it. Until then, a stall in a burst must not admit all of that.
+    const extensionMs = this.#commands.size > 0 ? MAX_STALL_TIME_MS : 0;
+    if (!this.#advice || performance.now() >= this.#advice.expiryMs + extensionMs) return true;
+    // The cluster does not see the commands that wait here, so an overload admits none behind those.
+    if (this.#commands.size >= WINDOW_COMMAND_COUNT) return false;
     return (Date.now() * 1000) % this.#advice.window.period_us < this.#advice.window.open_us;
   }
 

@@ -38,6 +38,8 @@ BATCH_DELAY_S = 0.01
 MAX_REQUEST_COUNT = 32
 #: A node can answer before it has passed a command on, and then lose it or be cut off from the cluster.
 ADMISSION_TIMEOUT_S = 3
+#: Advice lasts this much longer while commands await their admission.
+MAX_STALL_TIME_S = 3
 #: A command counts as refused once its request has failed this often while empty batches succeeded.
 MAX_REFUSAL_COUNT = 8
 POSITION_CHECK_INTERVAL_S = 5
@@ -132,8 +134,12 @@ class Pipeline:
     def is_admission_open(self) -> bool:
         """Returns whether the cluster's advice lets an ordinary call pass now. Any thread may call it."""
         advice = self._advice
-        if advice is None or time.monotonic() >= advice[1]:
+        # The next page renews or ends it. Until then, a stall in a burst must not admit all of that.
+        if advice is None or time.monotonic() >= advice[1] + (MAX_STALL_TIME_S if self.commands else 0):
             return True
+        # The cluster does not see the commands that wait here, so an overload admits none behind those.
+        if len(self.commands) >= WINDOW_COMMAND_COUNT:
+            return False
         return bool(time.time_ns() // 1000 % advice[0]["period_us"] < advice[0]["open_us"])
 
     def stop(self) -> None:

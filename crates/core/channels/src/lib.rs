@@ -32,8 +32,8 @@ pub use self::backlog::{Backlog, MAX_WAIT, MAX_WAIT_ROUND_TRIP_COUNT};
 pub use self::credit::{CreditBudget, IMPLICIT_CREDIT_BYTES};
 use self::log::{ChannelLog, Entry};
 use self::outbox::{Outbox, SavedOutbox};
-pub use self::packet::InputState;
 use self::packet::PacketHeader;
+pub use self::packet::{InputState, RequestPressure};
 pub use self::pressure::{MAX_PRESSURE, MIN_ROUND_TRIP_LENGTH, Pressure, compute_pressure};
 use self::receiver::{Feedback, Receiver};
 use self::sender::{ProbeCause, Sender};
@@ -287,6 +287,11 @@ impl Channels {
     /// Returns the pressure of each channel that has been used since the last tick, after its peer.
     pub fn list_pressures(&self, now: Timestamp) -> impl Iterator<Item = (ShardId, Pressure)> {
         self.ticking_peers.iter().map(move |&peer| (peer, self.channels[peer.0 as usize].sender.get_pressure(now)))
+    }
+
+    /// Returns what `peer` has last reported of its clients' requests.
+    pub fn get_request_pressure(&self, peer: ShardId) -> RequestPressure {
+        self.find_sender(peer).map(|sender| sender.request_pressure).unwrap_or_default()
     }
 
     /// Saves `message` with the open batch, and transmits it once that has committed. Returns its sequence number.

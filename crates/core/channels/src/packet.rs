@@ -1,5 +1,6 @@
 //! The packets of a channel. One packet carries one direction's messages and the other direction's acknowledgment.
 
+use kenvat_protocol::AccountId;
 use kenvat_protocol::codec::{DecodeError, Reader, write_varint};
 
 use crate::Pressure;
@@ -10,6 +11,16 @@ const FLAG_HAS_SEGMENT: u8 = 1 << 2;
 const FLAG_REQUESTS_CREDIT: u8 = 1 << 3;
 const FLAG_HAS_PRESSURE: u8 = 1 << 4;
 const FLAG_IS_RECOVERING: u8 = 1 << 5;
+/// From format version 5 on.
+const FLAG_HAS_REQUEST_PRESSURE: u8 = 1 << 6;
+
+/// How long clients' requests wait at a shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RequestPressure {
+    /// The account whose requests wait longest, or `None` if those of many accounts do.
+    pub account: Option<AccountId>,
+    pub pressure: Pressure,
+}
 
 /// What every packet says about the input that waits at its sender.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -17,6 +28,7 @@ pub struct InputState {
     pub pressure: Pressure,
     /// Whether that input is the backlog of an outage.
     pub is_recovering: bool,
+    pub requests: RequestPressure,
 }
 
 /// The start of a packet. If it has a segment, messages follow, each after its length.
@@ -65,6 +77,10 @@ impl PacketHeader {
             output[flags_offset] |= FLAG_HAS_PRESSURE;
             write_varint(output, self.input_state.pressure.into());
         }
+        if self.input_state.requests.pressure > 0 {
+            output[flags_offset] |= FLAG_HAS_REQUEST_PRESSURE;
+            self.input_state.requests.encode(output);
+        }
         if let Some(segment) = self.segment {
             output[flags_offset] |= FLAG_HAS_SEGMENT;
             output.push(segment.round);
@@ -79,7 +95,7 @@ impl PacketHeader {
 
     pub fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let flags = reader.read_u8()?;
-        if flags >= FLAG_IS_RECOVERING << 1 {
+        if flags >= FLAG_HAS_REQUEST_PRESSURE << 1 {
             return Err(DecodeError::InvalidValue { field: "packet flags", value: flags.into() });
         }
         Ok(Self {
@@ -89,9 +105,28 @@ impl PacketHeader {
             input_state: InputState {
                 pressure: if flags & FLAG_HAS_PRESSURE != 0 { reader.read_varint_u32()? } else { 0 },
                 is_recovering: flags & FLAG_IS_RECOVERING != 0,
+                requests: if flags & FLAG_HAS_REQUEST_PRESSURE != 0 {
+                    RequestPressure::decode(reader)?
+                } else {
+                    RequestPressure::default()
+                },
             },
             segment: (flags & FLAG_HAS_SEGMENT != 0).then(|| Segment::decode(reader, flags)).transpose()?,
         })
+    }
+}
+
+impl RequestPressure {
+    /// The lowest bit of the first number says whether an account follows.
+    fn encode(self, output: &mut Vec<u8>) {
+        write_varint(output, u64::from(self.pressure) << 1 | u64::from(self.account.is_some()));
+        self.account.inspect(|account| write_varint(output, account.0));
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let value = reader.read_varint_u32()?;
+        let account = (value & 1 != 0).then(|| reader.read_varint().map(AccountId)).transpose()?;
+        Ok(Self { account, pressure: value >> 1 })
     }
 }
 

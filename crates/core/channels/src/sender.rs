@@ -9,7 +9,7 @@ use kenvat_shard_state::StateOverlay;
 use super::credit::{IMPLICIT_CREDIT_BYTES, MESSAGE_OVERHEAD_BYTES};
 use super::log::ChannelLog;
 use super::outbox::Outbox;
-use super::packet::{PacketHeader, Segment};
+use super::packet::{PacketHeader, RequestPressure, Segment};
 use crate::{Backlog, MAX_WAIT_ROUND_TRIP_COUNT, MIN_ROUND_TRIP_LENGTH, Pressure, compute_pressure};
 
 /// The time without an answer before the first probe.
@@ -60,6 +60,8 @@ pub struct Sender {
     probe_deadline: Timestamp,
     /// What the receiver last reported of its queued input.
     input_pressure: Pressure,
+    /// The receiver has omitted what an outage explains, so a recovery does not hide it.
+    pub request_pressure: RequestPressure,
     round_trip_sample: Option<RoundTripSample>,
     last_round_trip: Duration,
     /// The receiver has acknowledged nothing since the last timeout.
@@ -169,7 +171,7 @@ impl Sender {
             self.due_probe = Some(ProbeCause::Timeout);
             self.has_timed_out = true;
             self.probe_deadline = now + PROBE_INTERVAL;
-            self.input_pressure = 0;
+            (self.input_pressure, self.request_pressure) = Default::default();
         }
     }
 
@@ -200,7 +202,7 @@ impl Sender {
                 self.last_round_trip = now - sample.sent_at;
             }
         }
-        self.input_pressure = header.input_state.pressure;
+        (self.input_pressure, self.request_pressure) = (header.input_state.pressure, header.input_state.requests);
         if header.input_state.is_recovering {
             self.start_recovery(now);
         }

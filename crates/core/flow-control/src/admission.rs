@@ -5,7 +5,7 @@ use kenvat_protocol::{AccountId, Clock, OverloadCause, Role, VatId};
 use kenvat_shard_state::{Flow, RefusalRule, StopReason, is_trusted};
 
 use super::queues::SpaceOwner;
-use super::{FlowControl, LoadShedder};
+use super::{CallAccounts, FlowControl, LoadShedder};
 
 /// An account's own queue delays no other account, so it may hold this multiple of [`MAX_WAIT`].
 const OWN_WAIT_FACTOR: u32 = 2;
@@ -41,28 +41,30 @@ impl FlowControl {
         }
     }
 
-    /// Decides on a client's call before [`Self::admit_call`]. `account` sends the messages that it causes. A call to a
-    /// built-in object has none, so that an operator can act during an overload.
+    /// Decides on a client's call before [`Self::admit_call`]. A call to a built-in object has no `accounts`, so that an
+    /// operator can act during an overload.
     #[inline]
     pub fn admit_request(
         &mut self,
-        account: Option<AccountId>,
+        accounts: Option<CallAccounts>,
         is_urgent: bool,
         shedder: &LoadShedder,
         clock: Clock,
     ) -> Result<(), OverloadCause> {
         // An urgent call has already waited, and its refusal would cost the shard about as much as its admission.
-        let Some(account) = account.filter(|_| !is_urgent) else { return Ok(()) };
+        let Some(accounts) = accounts.filter(|_| !is_urgent) else { return Ok(()) };
+        // Simultaneous calls get the same answer however long each has been queued.
+        let unix_time_us = clock.unix_time_us.saturating_sub(self.request_wait.total.as_micros() as u64);
         let rule = if self.request_wait.for_other_accounts > MAX_WAIT {
             RefusalRule::SharedRequestWait
-        } else if self.request_wait.total > MAX_WAIT {
+        } else if self.request_wait.is_too_long() {
             RefusalRule::RequestWait
-        } else if !shedder.is_window_open(account, clock) {
+        } else if !shedder.is_window_open(accounts, Clock { unix_time_us, ..clock }) {
             RefusalRule::SheddingWindow
         } else {
             return Ok(());
         };
-        Err(self.count_refusal(account, rule))
+        Err(self.count_refusal(accounts.sender, rule))
     }
 
     #[inline]

@@ -11,6 +11,7 @@ mod grants;
 mod load_shedding;
 mod queues;
 mod receiver;
+mod request_backlog;
 mod request_queue;
 mod space;
 mod stops;
@@ -34,9 +35,11 @@ pub use self::catch_up::CatchUpPeriod;
 use self::feedback::GrantRequest;
 pub use self::feedback::{Feedback, StopReport, decode_feedback, is_feedback};
 pub use self::grants::GrantBudget;
-pub use self::load_shedding::{LoadShedder, UPDATE_INTERVAL};
+use self::load_shedding::Scope;
+pub use self::load_shedding::{CallAccounts, LoadShedder, UPDATE_INTERVAL};
 use self::queues::{Pair, WaitingQueues};
-pub use self::request_queue::{RequestQueue, RequestWait};
+pub use self::request_backlog::RequestWait;
+pub use self::request_queue::RequestQueue;
 use self::stops::Stops;
 pub use self::transport::Transport;
 use self::transport::is_immediate;
@@ -206,11 +209,19 @@ impl FlowControl {
             } else {
                 self.windows.measure_shared_pressures(channels, now)
             };
-            let add_windows = |(peer, pressure)| shared_pressures.get(&peer).copied().unwrap_or(0).max(pressure);
-            shedder.record_pressures(None, &mut Vec::from_iter(channels.list_pressures(now).map(add_windows)));
+            let (mut pressures, mut request_pressures) = (Vec::new(), Vec::new());
+            for (peer, pressure) in channels.list_pressures(now) {
+                let requests = channels.get_request_pressure(peer);
+                let window_pressure = shared_pressures.get(&peer).copied().unwrap_or(0);
+                let request_pressure = if requests.account.is_none() { requests.pressure } else { 0 };
+                pressures.push(pressure.max(window_pressure).max(request_pressure));
+                request_pressures.extend(requests.account.map(|account| (account, requests.pressure)));
+            }
+            shedder.record_pressures(Scope::Shared, &mut pressures);
+            shedder.record_request_pressures(&mut request_pressures, pressures.len());
             if !self.scheduled_pairs.is_empty() {
                 for (account, mut pressures) in self.windows.measure_pressures(channels, now) {
-                    shedder.record_pressures(Some(account), &mut pressures);
+                    shedder.record_pressures(Scope::Flows(account), &mut pressures);
                 }
             }
         }

@@ -3,7 +3,7 @@
 //! Each queue refuses calls by itself when it is too long, but that admits one side of a swap without the other. A worker
 //! therefore averages the [`Pressure`] of its queues, and narrows the [`AdmissionWindow`] as that mean rises. Workers that
 //! send to the same receivers get about the same mean without exchanging it. The longest queues do not count, so a single
-//! overloaded vat sheds nothing. An account's own queues narrow only its own window. See `journal/overload.md`.
+//! overloaded vat sheds nothing. An account's own messages and requests narrow only its own window. See `journal/overload.md`.
 
 use std::time::Duration;
 
@@ -27,6 +27,25 @@ pub const UPDATE_INTERVAL: Duration = Duration::from_millis(25);
 /// Clients get advice for this long after the mean was last above [`BUSY_PRESSURE`].
 const SHEDDING_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The calls to which a window applies.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Scope {
+    Shared,
+    /// Those whose messages the account sends, and which wait behind its others.
+    Flows(AccountId),
+    /// Those of the account's sessions, whose requests wait at many shards.
+    Requests(AccountId),
+}
+
+/// The accounts whose windows apply to a client's call.
+#[derive(Clone, Copy)]
+pub struct CallAccounts {
+    /// That of the session.
+    pub caller: AccountId,
+    /// The one that sends the messages which the call causes.
+    pub sender: AccountId,
+}
+
 /// The mean pressure of some queues, and the windows that follow from it.
 #[derive(Default)]
 struct PressureMeter {
@@ -38,6 +57,8 @@ struct PressureMeter {
     advice: WindowController<ADVISED_PRESSURE>,
     enforcement: WindowController<ENFORCED_PRESSURE>,
     shedding_expiry: Timestamp,
+    /// The mean falls below its target again and again during an overload, but the window stays narrow.
+    overload_expiry: Timestamp,
 }
 
 impl PressureMeter {
@@ -49,6 +70,13 @@ impl PressureMeter {
         if self.mean_pressure > BUSY_PRESSURE {
             self.shedding_expiry = now + SHEDDING_TIMEOUT;
         }
+        if self.advice.window().get_fraction() < 1.0 {
+            self.overload_expiry = now + SHEDDING_TIMEOUT;
+        }
+    }
+
+    fn is_overloaded(&self, now: Timestamp) -> bool {
+        self.mean_pressure > ADVISED_PRESSURE || now < self.overload_expiry
     }
 }
 
@@ -56,22 +84,34 @@ impl PressureMeter {
 #[derive(Default)]
 pub struct LoadShedder {
     updated_at: Timestamp,
-    /// For the channels under `None`, and for each account whose messages have recently waited behind its own.
-    meters: HashMap<Option<AccountId>, PressureMeter>,
+    meters: HashMap<Scope, PressureMeter>,
 }
 
 impl LoadShedder {
-    /// Records the `pressures` of the channels that one shard is using, or of the flows of `account` there. Each shard
+    /// Records the `pressures` of the channels that one shard is using, or of an account's flows there. Each shard
     /// calls it twice per [`UPDATE_INTERVAL`], so that every update has a sample.
-    pub fn record_pressures(&mut self, account: Option<AccountId>, pressures: &mut [Pressure]) {
+    pub(crate) fn record_pressures(&mut self, scope: Scope, pressures: &mut [Pressure]) {
         pressures.sort_unstable();
         let pressures = &pressures[..pressures.len() - pressures.len().div_ceil(4)];
         let sum: u64 = pressures.iter().map(|&pressure| u64::from(pressure)).sum();
-        if sum > 0 || self.meters.contains_key(&account) {
-            let meter = self.meters.entry(account).or_default();
+        if sum > 0 || self.meters.contains_key(&scope) {
+            let meter = self.meters.entry(scope).or_default();
             meter.peak_pressure = meter.peak_pressure.max(pressures.last().copied().unwrap_or(0));
             meter.pressure_sum += sum as f64;
             meter.queue_count += pressures.len() as f64;
+        }
+    }
+
+    /// Records which accounts' requests wait longest at the `peer_count` shards to which one shard sends, and for how long.
+    pub(crate) fn record_request_pressures(&mut self, reports: &mut [(AccountId, Pressure)], peer_count: usize) {
+        reports.sort_unstable();
+        for reports in reports.chunk_by(|first, second| first.0 == second.0) {
+            // Fewer would all be among the longest quarter.
+            if reports.len() > peer_count.div_ceil(4) {
+                let mut pressures = Vec::from_iter(reports.iter().map(|&(_, pressure)| pressure));
+                pressures.resize(peer_count, 0);
+                self.record_pressures(Scope::Requests(reports[0].0), &mut pressures);
+            }
         }
     }
 
@@ -87,45 +127,54 @@ impl LoadShedder {
             meter.update_windows(elapsed_time, now);
             meter.pressure_sum *= decay_factor;
             meter.queue_count *= decay_factor;
-            meter.mean_pressure > 0 || now < meter.shedding_expiry
+            meter.mean_pressure > 0 || now < meter.shedding_expiry.max(meter.overload_expiry)
         });
     }
 
     pub fn get_mean_pressure(&self) -> u64 {
-        self.meters.get(&None).map_or(0, |meter| meter.mean_pressure)
+        self.meters.get(&Scope::Shared).map_or(0, |meter| meter.mean_pressure)
     }
 
-    /// Returns whether clients are being asked to refuse calls, or are about to be.
-    pub fn is_overloaded(&self) -> bool {
-        self.get_mean_pressure() > ADVISED_PRESSURE
+    /// Returns whether clients have recently been asked to refuse the calls of all accounts, or are about to be.
+    pub fn is_overloaded(&self, now: Timestamp) -> bool {
+        self.meters.get(&Scope::Shared).is_some_and(|meter| meter.is_overloaded(now))
     }
 
-    /// Returns the meters that apply to the calls whose messages `account` sends, each after its scope.
+    /// As [`Self::is_overloaded`], for the calls of the sessions of `account`.
+    pub fn has_excess_requests(&self, account: AccountId, now: Timestamp) -> bool {
+        self.meters.get(&Scope::Requests(account)).is_some_and(|meter| meter.is_overloaded(now))
+    }
+
     #[inline]
-    fn list_meters(
-        &self,
-        account: AccountId,
-        now: Timestamp,
-    ) -> impl Iterator<Item = (Option<AccountId>, &PressureMeter)> {
-        let find_meter =
-            move |scope| Some((scope, self.meters.get(&scope).filter(|meter| now < meter.shedding_expiry)?));
-        [None, Some(account)].into_iter().filter_map(find_meter)
+    fn find_meter(&self, scope: Scope, now: Timestamp) -> Option<&PressureMeter> {
+        self.meters.get(&scope).filter(|meter| now < meter.shedding_expiry)
     }
 
-    /// Returns whether to admit a client's call. `account` is the one that sends the messages which the call causes.
+    /// Returns whether to admit a client's call. An account's queued requests delay no other account and have their own limit, so
+    /// their window is only advice.
     #[inline]
-    pub fn is_window_open(&self, account: AccountId, clock: Clock) -> bool {
-        self.list_meters(account, clock.now).all(|(_, meter)| meter.enforcement.window().contains(clock.unix_time_us))
+    pub fn is_window_open(&self, accounts: CallAccounts, clock: Clock) -> bool {
+        let scopes = [Scope::Shared, Scope::Flows(accounts.sender)];
+        let mut meters = scopes.into_iter().filter_map(|scope| self.find_meter(scope, clock.now));
+        self.meters.is_empty() || meters.all(|meter| meter.enforcement.window().contains(clock.unix_time_us))
     }
 
-    /// Returns the windows outside which a client should refuse such calls without sending them.
+    /// Returns the windows outside which a client should refuse such calls without sending them: that of all accounts, and the
+    /// narrower one of `accounts`.
     #[inline]
     pub fn list_advice(
         &self,
-        account: AccountId,
+        accounts: CallAccounts,
         now: Timestamp,
-    ) -> impl Iterator<Item = (Option<AccountId>, AdmissionWindow)> {
-        self.list_meters(account, now).map(|(scope, meter)| (scope, meter.advice.window()))
+    ) -> [Option<(Option<AccountId>, AdmissionWindow)>; 2] {
+        if self.meters.is_empty() {
+            return [None; 2];
+        }
+        let find_advice = |scope, account| Some((account, self.find_meter(scope, now)?.advice.window()));
+        let CallAccounts { caller, sender } = accounts;
+        let own_advice =
+            [find_advice(Scope::Requests(caller), Some(caller)), find_advice(Scope::Flows(sender), Some(sender))];
+        [find_advice(Scope::Shared, None), own_advice.into_iter().flatten().min_by_key(|(_, window)| window.open_us)]
     }
 }
 
@@ -139,6 +188,10 @@ mod tests {
     const ROUND_TRIP_MESSAGE_COUNT: u64 = 12_000;
     const ACCOUNT: AccountId = AccountId(2);
 
+    fn create_accounts(account: AccountId) -> CallAccounts {
+        CallAccounts { caller: account, sender: account }
+    }
+
     fn create_clock(time_ms: u64) -> Clock {
         Clock { now: Timestamp(time_ms * 1000), unix_time_us: time_ms * 1000 }
     }
@@ -149,16 +202,22 @@ mod tests {
         let (mut shedder, mut queued_count, mut admitted_ms) = (LoadShedder::default(), 0u64, 0);
         for time_ms in 0..10_000 {
             let clock = create_clock(time_ms);
-            let is_open =
-                shedder.list_advice(ACCOUNT, clock.now).all(|(_, window)| window.contains(clock.unix_time_us));
-            if (is_open || !is_cooperative) && shedder.is_window_open(ACCOUNT, clock) {
+            let is_open = shedder
+                .list_advice(create_accounts(ACCOUNT), clock.now)
+                .iter()
+                .flatten()
+                .all(|(_, window)| window.contains(clock.unix_time_us));
+            if (is_open || !is_cooperative) && shedder.is_window_open(create_accounts(ACCOUNT), clock) {
                 queued_count += rate;
                 admitted_ms += u64::from(time_ms >= 5_000);
             }
             queued_count = queued_count.saturating_sub(CAPACITY);
             assert!(queued_count < 10 * ROUND_TRIP_MESSAGE_COUNT, "{queued_count} messages wait at {time_ms} ms");
             if time_ms % 25 == 0 {
-                shedder.record_pressures(None, &mut [(100 * queued_count / ROUND_TRIP_MESSAGE_COUNT) as Pressure; 8]);
+                shedder.record_pressures(
+                    Scope::Shared,
+                    &mut [(100 * queued_count / ROUND_TRIP_MESSAGE_COUNT) as Pressure; 8],
+                );
             }
             shedder.update_windows(clock.now);
         }
@@ -178,12 +237,12 @@ mod tests {
     fn wait_in_its_own_queues_sheds_only_the_calls_of_that_account() {
         let (mut shedder, neighbor) = (LoadShedder::default(), AccountId(3));
         for clock in (0..1_000).step_by(25).map(create_clock) {
-            shedder.record_pressures(Some(ACCOUNT), &mut [MAX_PRESSURE; 8]);
+            shedder.record_pressures(Scope::Flows(ACCOUNT), &mut [MAX_PRESSURE; 8]);
             shedder.update_windows(clock.now);
-            assert_eq!(shedder.list_advice(neighbor, clock.now).count(), 0);
+            assert_eq!(shedder.list_advice(create_accounts(neighbor), clock.now), [None; 2]);
         }
         assert_eq!(
-            [ACCOUNT, neighbor].map(|account| shedder.is_window_open(account, create_clock(999))),
+            [ACCOUNT, neighbor].map(|account| shedder.is_window_open(create_accounts(account), create_clock(999))),
             [false, true]
         );
     }
@@ -193,10 +252,10 @@ mod tests {
         let mut shedder = LoadShedder::default();
         for time_ms in (25..600).step_by(25) {
             let clock = Clock { now: Timestamp(time_ms * 1000), unix_time_us: AdmissionWindow::PERIOD_US - 1 };
-            shedder.record_pressures(None, &mut [if time_ms < 100 { MAX_PRESSURE } else { 0 }; 8]);
+            shedder.record_pressures(Scope::Shared, &mut [if time_ms < 100 { MAX_PRESSURE } else { 0 }; 8]);
             shedder.update_windows(clock.now);
             if matches!(time_ms, 50..100 | 450..) {
-                assert_eq!(shedder.is_window_open(ACCOUNT, clock), time_ms > 100, "at {time_ms} ms");
+                assert_eq!(shedder.is_window_open(create_accounts(ACCOUNT), clock), time_ms > 100, "at {time_ms} ms");
             }
         }
     }
@@ -207,9 +266,9 @@ mod tests {
             let (mut shedder, mut pressures) = (LoadShedder::default(), vec![0; queue_count]);
             pressures[queue_count - 1] = MAX_PRESSURE;
             for clock in (0..1_000).step_by(25).map(create_clock) {
-                shedder.record_pressures(None, &mut pressures);
+                shedder.record_pressures(Scope::Shared, &mut pressures);
                 shedder.update_windows(clock.now);
-                assert_eq!(shedder.list_advice(ACCOUNT, clock.now).count(), 0);
+                assert_eq!(shedder.list_advice(create_accounts(ACCOUNT), clock.now), [None; 2]);
             }
         }
     }

@@ -35,7 +35,15 @@ impl WorkBudget {
 
     /// The holders of delegated tokens stop at half of the budget, which leaves the rest to the account's owner.
     pub fn has_budget_for_token(&self, account: AccountId, is_delegated: bool, now: Timestamp) -> bool {
-        let max_debt = if is_delegated { MAX_DEBT / 2 } else { MAX_DEBT };
+        self.is_debt_below(account, if is_delegated { MAX_DEBT / 2 } else { MAX_DEBT }, now)
+    }
+
+    /// An urgent call has half as much again, so that the account's other requests cannot keep it out.
+    pub fn has_urgent_budget(&self, account: AccountId, is_delegated: bool, now: Timestamp) -> bool {
+        self.is_debt_below(account, if is_delegated { MAX_DEBT * 3 / 4 } else { MAX_DEBT * 3 / 2 }, now)
+    }
+
+    fn is_debt_below(&self, account: AccountId, max_debt: Duration, now: Timestamp) -> bool {
         account == OPERATOR_ACCOUNT || self.repaid_at.get(&account).is_none_or(|&repaid_at| repaid_at - now < max_debt)
     }
 

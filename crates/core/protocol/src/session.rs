@@ -58,6 +58,11 @@ impl AdmissionWindow {
         Self { open_us: (Self::PERIOD_US as f64 * fraction.max(Self::MIN_FRACTION)) as u32 }
     }
 
+    /// Returns the fraction of the calls that it admits.
+    pub fn get_fraction(self) -> f64 {
+        (f64::from(self.open_us) / Self::PERIOD_US as f64).min(1.0)
+    }
+
     pub fn contains(self, time_us: u64) -> bool {
         time_us % Self::PERIOD_US < self.open_us.into()
     }
@@ -130,6 +135,11 @@ pub enum Command {
 }
 
 impl Command {
+    #[inline]
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Call { is_urgent: true, .. })
+    }
+
     /// Adds `age` to the [`ClientHandle::Age`] of a call, unless that has a time.
     pub fn add_age(&mut self, age: Duration) {
         let age_ms = self.take_age().saturating_add(age).as_millis().try_into().unwrap_or(u64::MAX);
@@ -384,7 +394,8 @@ pub enum SessionResponse {
     /// The cluster is busy. The client should refuse this session's calls outside `window` without sending them.
     Throttled {
         session: VatId,
-        /// The account whose own queues are long, or `None` if the window applies to all accounts.
+        /// The account whose own queues are long, or `None` if the window applies to all accounts. A window for this session
+        /// alone has its [scope](crate::throttle::get_session_scope) instead.
         account: Option<AccountId>,
         window: AdmissionWindow,
     },

@@ -22,7 +22,7 @@ use kenvat_client::json::{decode_json_text, encode_json};
 use kenvat_client::{Arguments, Client, ClientError, OverloadCause, Reference, Reply, Session, Status};
 use kenvat_protocol::client::HTTP_PORT_OFFSET;
 use kenvat_protocol::session::{AdmissionWindow, ClientHandle, ReceivedReference};
-use kenvat_protocol::throttle::ADVICE_LIFETIME;
+use kenvat_protocol::throttle::{ADVICE_LIFETIME, MAX_STALL_TIME};
 use kenvat_protocol::{HashMap, VatId};
 use kenvat_server::{Address, build_tls_provider};
 use rustls::pki_types::CertificateDer;
@@ -303,8 +303,10 @@ impl Pipeline {
                     }
                 },
             }
+            let lifetime = ADVICE_LIFETIME + if self.commands.is_empty() { Duration::ZERO } else { MAX_STALL_TIME };
+            let has_backlog = self.commands.len() - self.sent_count >= MAX_BATCH_COMMAND_COUNT;
             let is_open = |(window, time): (AdmissionWindow, Instant)| {
-                time.elapsed() >= ADVICE_LIFETIME || window.contains(get_unix_time_us())
+                time.elapsed() >= lifetime || (!has_backlog && window.contains(get_unix_time_us()))
             };
             for QueuedCall { command, is_urgent, sender } in calls.drain(..) {
                 if !is_urgent && !self.advice.is_none_or(is_open) {

@@ -375,12 +375,14 @@ impl Harness {
                 self.open_results.insert(request_id, Err(Error::new(status, reason)));
             }
             SessionResponse::Event { session, event } => {
-                self.sessions.entry(session).and_modify(|session| session.handle_event(event));
-            }
-            SessionResponse::Resumed { session, admitted_sequence, .. } => {
                 self.sessions
                     .entry(session)
-                    .and_modify(|session| session.resend_commands(admitted_sequence, &mut self.cluster));
+                    .and_modify(|session| session.handle_event(event, self.cluster.clock().now));
+            }
+            SessionResponse::Resumed { session, probe_id, admitted_sequence, .. } => {
+                self.sessions
+                    .entry(session)
+                    .and_modify(|session| session.resend_commands(probe_id, admitted_sequence, &mut self.cluster));
             }
             SessionResponse::Throttled { session, account, window } => {
                 if let Some(session) = self.sessions.get_mut(&session) {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kenvat_interface::{Decode, Error, Handle, Result, Status, decode_payload};
 use kenvat_protocol::session::{Command, Event, EventKind, ROOT_SLOT, SessionCredential, SessionRequest};
 use kenvat_protocol::throttle::SessionAdvice;
-use kenvat_protocol::{HashMap, VatId};
+use kenvat_protocol::{HashMap, Timestamp, VatId};
 
 use crate::Cluster;
 
@@ -75,6 +75,7 @@ impl Session {
         self.last_sequence += 1;
         cluster.send_request(self.credential.session.shard(), self.create_request(self.last_sequence, &command));
         self.unadmitted_commands.push_back(command);
+        self.advice.record_progress(false, true, cluster.clock().now);
         self.last_sequence
     }
 
@@ -88,7 +89,7 @@ impl Session {
         let request = SessionRequest::Resume {
             credential,
             epoch: Some(0),
-            probe_id: 1,
+            probe_id: self.last_sequence + 1,
             confirmed_event: received_event,
             received_event,
             is_renewal: false,
@@ -96,22 +97,28 @@ impl Session {
         cluster.send_request(credential.session.shard(), request);
     }
 
-    fn discard_admitted_commands(&mut self, admitted_sequence: u64) {
+    fn discard_admitted_commands(&mut self, admitted_sequence: u64, now: Timestamp) {
         let remaining_count = (self.last_sequence - admitted_sequence) as usize;
-        self.unadmitted_commands.drain(..self.unadmitted_commands.len().saturating_sub(remaining_count));
+        let admitted_count = self.unadmitted_commands.len().saturating_sub(remaining_count);
+        self.unadmitted_commands.drain(..admitted_count);
+        self.advice.record_progress(admitted_count > 0, !self.unadmitted_commands.is_empty(), now);
     }
 
     /// Sends the unadmitted commands in one frame, as a real client does. A shard admits only the next number, so if each were delayed
     /// separately, about two would be admitted per round trip.
-    pub fn resend_commands(&mut self, admitted_sequence: u64, cluster: &mut Cluster) {
-        self.discard_admitted_commands(admitted_sequence);
+    /// `probe_id` is 0 in the report of a gap, and otherwise the first command that was sent after the probe.
+    pub fn resend_commands(&mut self, probe_id: u64, admitted_sequence: u64, cluster: &mut Cluster) {
+        self.discard_admitted_commands(admitted_sequence, cluster.clock().now);
+        if (1..=admitted_sequence + 1).contains(&probe_id) {
+            return;
+        }
         let first_sequence = self.last_sequence + 1 - self.unadmitted_commands.len() as u64;
         let commands = (first_sequence..).zip(&self.unadmitted_commands);
         let requests = commands.map(|(sequence, command)| self.create_request(sequence, command));
         cluster.send_requests(self.credential.session.shard(), requests.collect());
     }
 
-    pub fn handle_event(&mut self, event: Event) {
+    pub fn handle_event(&mut self, event: Event, now: Timestamp) {
         if event.index > self.received_event {
             self.early_events.insert(event.index, event);
         }
@@ -127,7 +134,7 @@ impl Session {
                         status => Err(Error::new(status, String::from_utf8_lossy(&payload.bytes))),
                     };
                     self.replies.insert(sequence, result);
-                    self.discard_admitted_commands(sequence);
+                    self.discard_admitted_commands(sequence, now);
                 }
                 EventKind::Message { object_id, method } => {
                     self.messages.push_back(ReceivedMessage { object_id, method, arguments: payload });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kenvat_flow_control::UPDATE_INTERVAL;
+use kenvat_flow_control::{CallAccounts, UPDATE_INTERVAL};
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::message::{
     MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, MAX_REFERENCE_COUNT, MAX_RESTRICTION_METHOD_COUNT, Message, MessageKind,
@@ -14,6 +14,7 @@ use kenvat_protocol::session::{
     SessionResponse,
 };
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::throttle::get_session_scope;
 use kenvat_protocol::{AccountId, Role, Status, VatId};
 use kenvat_shard_state::cost::{COMMAND_CREDIT, Credit, INPUT_COST, get_output_cost};
 use kenvat_shard_state::{
@@ -69,6 +70,12 @@ impl ActiveSession<'_, '_> {
         self.work_budget.has_budget_for_token(token.account, token.is_delegated(), self.context.clock.now)
     }
 
+    pub fn has_budget_for_command(&self, command: &Command) -> bool {
+        let (token, now) = (&self.session.record.token, self.context.clock.now);
+        self.has_budget()
+            || (command.is_urgent() && self.work_budget.has_urgent_budget(token.account, token.is_delegated(), now))
+    }
+
     pub fn charge_work(&mut self, cost: Duration) {
         self.work_budget.charge_work(self.session.record.token.account, cost, self.context.clock.now);
         self.charge_cost(cost, Credit::NONE);
@@ -102,8 +109,11 @@ impl ActiveSession<'_, '_> {
         };
         if let Err(failure) = result {
             let Refusal { status, reason } = failure.into_refusal()?;
-            // No window limits a refused command, though its reply is saved, sent and deleted like any other.
-            self.work_budget.charge_work(self.session.record.token.account, MESSAGE_COST, self.context.clock.now);
+            // No window limits an invalid command, though its reply is saved, sent and deleted like any other. An overload must not
+            // use up the budget, since the session's later commands, such as cancels, would then be discarded.
+            if status != Status::Overloaded {
+                self.work_budget.charge_work(self.session.record.token.account, MESSAGE_COST, self.context.clock.now);
+            }
             // A debt for overload would also delay the account's calls to other targets.
             self.charge_cost(MESSAGE_COST, Credit::Internal(MESSAGE_COST * u32::from(status == Status::Overloaded)));
             self.emit_event(EventKind::Reply { sequence, status: status as u32 }, reason.into(), &[]);
@@ -174,8 +184,8 @@ impl ActiveSession<'_, '_> {
         }
         self.session.shedding_account = (!is_built_in).then(|| self.get_shedding_account(target.vat));
         self.send_advice(AdviceCause::Call);
-        let (shedding_account, shedder) = (self.session.shedding_account, &self.context.runtime.load_shedder);
-        self.services.router.flow_control.admit_request(shedding_account, is_urgent, shedder, self.context.clock)?;
+        let (accounts, shedder) = (self.get_call_accounts(), &self.context.runtime.load_shedder);
+        self.services.router.flow_control.admit_request(accounts, is_urgent, shedder, self.context.clock)?;
         self.services.router.admit_call(sender, flow, is_urgent)?;
         let reply = Some(ReplyTarget { vat: sender, call_id: sequence, account });
         let kind = MessageKind::Call {
@@ -209,6 +219,12 @@ impl ActiveSession<'_, '_> {
             return self.services.vats.find_loaded_owner(target).unwrap_or(self.session.record.token.account);
         }
         self.session.record.token.account
+    }
+
+    /// Returns the accounts by which load shedding has judged the last call.
+    #[inline]
+    fn get_call_accounts(&self) -> Option<CallAccounts> {
+        Some(CallAccounts { caller: self.session.record.token.account, sender: self.session.shedding_account? })
     }
 
     fn attenuate_slot(
@@ -323,12 +339,23 @@ impl ActiveSession<'_, '_> {
     }
 
     fn send_advice(&mut self, cause: AdviceCause) {
-        let (session, now) = (&mut *self.session, self.context.clock.now);
-        if let Some(account) = session.shedding_account
+        let (accounts, now) = (self.get_call_accounts(), self.context.clock.now);
+        let session = &mut *self.session;
+        if let Some(accounts) = accounts
             && session.next_advice[cause as usize] <= now
             && let Some(address) = session.address
         {
-            for (account, window) in self.context.runtime.load_shedder.list_advice(account, now) {
+            let advice = self.context.runtime.load_shedder.list_advice(accounts, now).into_iter().flatten();
+            let own_window = match cause {
+                AdviceCause::Call => {
+                    let cluster_window = advice.clone().map(|(_, window)| window).min_by_key(|window| window.open_us);
+                    self.services.router.flow_control.request_wait.narrow_window(cluster_window)
+                }
+                AdviceCause::Event => None,
+            };
+            for (account, window) in
+                advice.chain(own_window.map(|window| (Some(get_session_scope(session.id)), window)))
+            {
                 session.next_advice[cause as usize] = now + UPDATE_INTERVAL;
                 let response = SessionResponse::Throttled { session: session.id, account, window };
                 match cause {

@@ -186,7 +186,7 @@ impl ActiveSession<'_, '_> {
         let is_valid_drop = matches!(&command, Command::Drop { slots } if slots.len() <= MAX_DROPPED_SLOT_COUNT);
         let is_admitted =
             is_next && (is_valid_drop || self.can_admit_command()? || self.admit_released_command(sequence)?);
-        if (is_admitted || (is_next && self.must_refuse_command())) && self.has_budget() {
+        if (is_admitted || (is_next && self.must_refuse_command())) && self.has_budget_for_command(&command) {
             if self.session.ownership.is_contested_by(sender.epoch) {
                 self.end_epoch();
             }

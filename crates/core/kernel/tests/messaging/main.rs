@@ -3,6 +3,7 @@
 mod accounts;
 mod batch_sizes;
 mod built_in_objects;
+mod bursts;
 mod control_rotation;
 mod delivery;
 mod disk_usage;

@@ -335,8 +335,7 @@ fn known_issue_sessions_of_one_account_get_their_references_from_many_shards() {
 
 /// Most calls stay on their shard, so only the request queues grow. See `journal/bugs/burst-outlasts-its-end.md`.
 #[test]
-#[should_panic(expected = "no client was throttled")]
-fn known_issue_clients_are_throttled_before_their_requests_have_waited_too_long() {
+fn clients_are_throttled_before_their_requests_have_waited_too_long() {
     const SHARD_COUNT: u32 = 4;
     let mut options = HarnessOptions { shard_count: SHARD_COUNT, ..HarnessOptions::default() };
     options.kernel.vats.slice_fuel = 1;

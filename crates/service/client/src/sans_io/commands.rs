@@ -9,12 +9,10 @@ use kenvat_protocol::Timestamp;
 use kenvat_protocol::session::{Command, MIN_REPORTED_AGE};
 
 use super::SessionOptions;
+use super::send_window::SendWindow;
 
 /// Limits the rate of resends, however often a caller asks for the position or repeats a command.
 const RESEND_TIME_PER_BYTE: Duration = Duration::from_nanos(16);
-/// A resend starts with this many commands, and doubles them each time all have been admitted. A shard that pauses a session
-/// would otherwise have to discard its whole backlog again and again.
-const MIN_RESEND_COUNT: usize = 4096;
 /// A repeat of a larger pending command leaves its resend to the timers.
 const MAX_IMMEDIATE_RESEND_BYTES: usize = 16 << 10;
 
@@ -52,15 +50,15 @@ pub(super) struct CommandQueue<T> {
     pub last_assigned_sequence: u64,
     /// The number that the claim has reserved, until the epoch has a command.
     reserved_sequence: Option<u64>,
-    /// Pending commands after this one wait for a predecessor.
+    /// Pending commands after this one wait for a predecessor, or for the window.
     sent_sequence: u64,
+    pub window: SendWindow,
+    is_window_full: bool,
     resend_delay: Duration,
     /// One loss is reported once for each later command, so resends are suppressed until this time.
     pub next_resend_time: Timestamp,
     /// When the last resend has had its [`RESEND_TIME_PER_BYTE`]. A recovery does not reset it.
     resend_end_time: Timestamp,
-    /// The number of commands in the last resend, if that has left out later ones. Otherwise 0.
-    partial_resend_count: usize,
 }
 
 impl<T> CommandQueue<T> {
@@ -71,10 +69,11 @@ impl<T> CommandQueue<T> {
             last_assigned_sequence: 0,
             reserved_sequence: None,
             sent_sequence: 0,
+            window: SendWindow::default(),
+            is_window_full: false,
             resend_delay: options.retry_interval,
             next_resend_time: Timestamp::ZERO,
             resend_end_time: Timestamp::ZERO,
-            partial_resend_count: 0,
         }
     }
 
@@ -90,8 +89,14 @@ impl<T> CommandQueue<T> {
         self.pending.values().any(|pending| pending.is_answered)
     }
 
-    pub fn has_partial_resend(&self) -> bool {
-        self.partial_resend_count > 0 && self.sent_sequence < self.last_sequence
+    /// Returns whether commands wait for the admission of earlier ones.
+    pub fn is_window_full(&self) -> bool {
+        self.is_window_full
+    }
+
+    /// Returns the last command that the shard should have admitted when it answers a probe that is sent now.
+    pub fn get_last_due_sequence(&self) -> u64 {
+        if self.is_window_full { self.sent_sequence } else { self.last_sequence }
     }
 
     pub fn measure_bytes(&self) -> usize {
@@ -120,30 +125,56 @@ impl<T> CommandQueue<T> {
         (self.last_sequence, self.reserved_sequence) = (self.last_sequence.max(sequence), None);
         // The shard discards a command that follows a gap, and a resend takes `retry_interval`. So a command that has
         // overtaken its predecessor waits for it, unless it is alone: then another client probably sent the predecessor.
-        let is_due = sequence <= self.sent_sequence + 1 || self.pending.is_empty() || command == Command::Fence;
+        let is_fence = command == Command::Fence;
+        let is_due = sequence <= self.sent_sequence + 1 || self.pending.is_empty() || is_fence;
+        // A fence skips the commands that fill the window.
+        let is_waiting = sequence > self.sent_sequence && !is_fence && (self.is_window_full || !self.window.has_room());
         match self.pending.entry(sequence) {
-            Entry::Occupied(entry) if entry.get().command.get_heap_bytes() <= MAX_IMMEDIATE_RESEND_BYTES => {
+            Entry::Occupied(entry)
+                if !is_waiting && entry.get().command.get_heap_bytes() <= MAX_IMMEDIATE_RESEND_BYTES =>
+            {
                 send(sequence, entry.get().copy_command(now));
             }
             Entry::Occupied(_) => {}
             Entry::Vacant(entry) => {
                 let pending = entry.insert(PendingCommand { command, submitted_at: now, tag, is_answered: false });
-                if is_due {
-                    send(sequence, pending.copy_command(now));
-                    self.sent_sequence = sequence;
-                    self.send_successors(now, send);
+                if is_waiting || !is_due {
+                    self.is_window_full |= is_due;
+                    return;
                 }
+                self.window.record_send(sequence, &pending.command);
+                send(sequence, pending.copy_command(now));
+                self.sent_sequence = sequence;
+                self.send_successors(now, send);
             }
         }
     }
 
-    fn send_successors(&mut self, now: Timestamp, mut send: impl FnMut(u64, Command)) {
-        while self.sent_sequence < self.last_sequence
-            && let Some(pending) = self.pending.get(&(self.sent_sequence + 1))
-        {
-            self.sent_sequence += 1;
-            send(self.sent_sequence, pending.copy_command(now));
+    /// Sends the commands that follow the sent ones, as far as the window has room.
+    #[inline]
+    pub fn send_successors(&mut self, now: Timestamp, send: impl FnMut(u64, Command)) {
+        self.is_window_full = false;
+        if self.sent_sequence < self.last_sequence {
+            self.fill_window(false, now, send);
         }
+    }
+
+    /// Returns the size of the commands that it has sent. It stops at a missing number unless it `crosses_gaps`.
+    fn fill_window(&mut self, crosses_gaps: bool, now: Timestamp, mut send: impl FnMut(u64, Command)) -> usize {
+        let mut size_bytes = 0;
+        for (&sequence, pending) in self.pending.range(self.sent_sequence.saturating_add(1)..) {
+            if !crosses_gaps && sequence > self.sent_sequence + 1 {
+                break;
+            }
+            if !self.window.has_room() {
+                self.is_window_full = true;
+                break;
+            }
+            self.window.record_send(sequence, &pending.command);
+            send(sequence, pending.copy_command(now));
+            (self.sent_sequence, size_bytes) = (sequence, size_bytes + pending.command.get_heap_bytes());
+        }
+        size_bytes
     }
 
     /// Sends the first commands after `admitted_sequence` again. The caller waits for [`Self::next_resend_time`].
@@ -152,17 +183,11 @@ impl<T> CommandQueue<T> {
         admitted_sequence: u64,
         now: Timestamp,
         options: &SessionOptions,
-        mut send: impl FnMut(u64, Command),
+        send: impl FnMut(u64, Command),
     ) {
-        let is_admitted = admitted_sequence >= self.sent_sequence;
-        let max_count = MIN_RESEND_COUNT.max(if is_admitted { 2 * self.partial_resend_count } else { 0 });
-        let (mut commands, mut size_bytes) = (self.pending.range(admitted_sequence.saturating_add(1)..), 0);
-        for (&sequence, pending) in commands.by_ref().take(max_count) {
-            send(sequence, pending.copy_command(now));
-            size_bytes += pending.command.get_heap_bytes();
-        }
-        (self.sent_sequence, self.partial_resend_count) =
-            commands.next().map_or((self.last_sequence, 0), |(&sequence, _)| (sequence - 1, max_count));
+        self.window.handle_loss();
+        (self.sent_sequence, self.is_window_full) = (admitted_sequence, false);
+        let size_bytes = self.fill_window(true, now, send);
         self.resend_end_time = now + RESEND_TIME_PER_BYTE.saturating_mul(size_bytes.try_into().unwrap_or(u32::MAX));
         self.next_resend_time = self.resend_end_time.max(now + self.resend_delay);
         self.resend_delay = (self.resend_delay * 2).min(options.max_resume_delay);
@@ -176,6 +201,10 @@ impl<T> CommandQueue<T> {
     pub fn record_admission(&mut self, sequences: RangeInclusive<u64>, options: &SessionOptions) -> bool {
         self.last_sequence = self.last_sequence.max(*sequences.end());
         self.resend_delay = options.retry_interval;
+        self.window.record_admission(*sequences.end());
+        if self.is_window_full {
+            self.sent_sequence = self.sent_sequence.max(*sequences.end());
+        }
         let commands = self.pending.extract_if(sequences, |_, pending| !pending.expects_event());
         commands.filter(|(_, pending)| !matches!(pending.command, Command::Drop { .. } | Command::Fence)).count() > 0
     }
@@ -199,6 +228,7 @@ impl<T> CommandQueue<T> {
 
     /// Removes all commands, and returns their tags.
     pub fn take_tags(&mut self) -> impl Iterator<Item = T> + use<T> {
+        (self.window, self.is_window_full) = Default::default();
         std::mem::take(&mut self.pending).into_values().filter_map(|pending| pending.tag)
     }
 }

@@ -12,6 +12,7 @@ mod link;
 mod options;
 mod round_trip;
 mod router;
+mod send_window;
 mod session;
 mod table;
 mod timers;

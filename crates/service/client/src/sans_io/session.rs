@@ -64,6 +64,8 @@ struct Probe {
     id: u64,
     /// The last command that was sent before it. The answer shows whether any up to here was lost.
     last_sequence: u64,
+    /// The id and the `last_sequence` of the newest repeat. The earlier answer may only be late, and says nothing of later commands.
+    repeat: (u64, u64),
     /// What had committed before it was sent. An answer below this shows that the shard has lost data.
     known_position: SessionPosition,
 }
@@ -447,6 +449,40 @@ impl<T> SessionState<T> {
         self.commands.insert_command(sequence, command, tag, now, send);
     }
 
+    /// Returns whether commands wait in this client for the admission of earlier ones.
+    pub fn is_send_window_full(&self) -> bool {
+        self.commands.is_window_full()
+    }
+
+    /// Keeps the send window from growing until `end_time`.
+    pub(super) fn freeze_send_window(&mut self, end_time: Timestamp) {
+        self.commands.window.freeze_end = end_time;
+    }
+
+    /// Applies `update`, and then sends the commands for which it has made room.
+    #[inline]
+    pub(super) fn apply_update(
+        &mut self,
+        now: Timestamp,
+        context: &mut SessionContext<T>,
+        update: impl FnOnce(&mut Self, &mut SessionContext<T>),
+    ) {
+        let admitted_sequence = self.admitted_sequence();
+        self.commands.window.advance_time(now);
+        update(self, context);
+        let is_waiting = self.commands.last_sequence > self.admitted_sequence();
+        self.advice.record_progress(self.admitted_sequence() > admitted_sequence, is_waiting, now);
+        if self.commands.is_window_full() && self.commands.window.has_room() {
+            let send = create_sender(self.credential, self.epoch(), &mut self.inbox, &mut context.requests);
+            self.commands.send_successors(now, send);
+        }
+        // A reply reveals an admission only once the call has run, and the window must not hide a backlog of running calls.
+        if self.probes.oldest_unanswered.is_none() && self.end_error().is_none() && self.commands.window.take_probe() {
+            self.send_probe(false, context);
+        }
+        self.update_timer(now, &context.options);
+    }
+
     /// Directs the pending replies whose tags `is_unused` selects to the inbox, where they stay unconfirmed. The pending commands
     /// are then admitted even if that fills the session.
     pub(super) fn release_commands(&mut self, is_unused: impl Fn(&T) -> bool, context: &mut SessionContext<T>) {
@@ -517,7 +553,7 @@ impl<T> SessionState<T> {
         // Events that are still crossing a slow link must not be sent again.
         self.send_probe(!context.slow_shards.contains(&self.credential.session.shard()), context);
         if let Some(probe) = &mut self.probes.oldest_unanswered {
-            probe.last_sequence = self.commands.last_sequence;
+            probe.repeat = (self.probes.sent_id, self.commands.get_last_due_sequence());
         }
     }
 
@@ -533,8 +569,14 @@ impl<T> SessionState<T> {
         }
         let needs_events = needs_events || (self.probes.oldest_unanswered.is_none() && !self.is_synchronized());
         // Keeping the oldest probe lets an answer count however slow the round trip is.
-        let (last_sequence, known_position) = (self.commands.last_sequence, self.position.unwrap_or_default());
-        self.probes.oldest_unanswered.get_or_insert(Probe { id, last_sequence, known_position });
+        let (last_sequence, known_position) =
+            (self.commands.get_last_due_sequence(), self.position.unwrap_or_default());
+        self.probes.oldest_unanswered.get_or_insert(Probe {
+            id,
+            last_sequence,
+            repeat: (id, last_sequence),
+            known_position,
+        });
         let request = SessionRequest::Resume {
             credential,
             epoch: self.epoch(),
@@ -547,6 +589,11 @@ impl<T> SessionState<T> {
     }
 
     pub(super) fn handle_timeout(&mut self, context: &mut SessionContext<T>) {
+        if self.commands.is_window_full() && self.probes.oldest_unanswered.is_none() {
+            // No reply has revealed an admission.
+            self.send_consumed_replies(context);
+            return self.send_probe(false, context);
+        }
         self.resume_delay = (self.resume_delay * 2).min(context.options.max_resume_delay);
         self.send_resume(context);
     }
@@ -590,7 +637,9 @@ impl<T> SessionState<T> {
         }
 
         let is_gap_report = probe_id == 0;
-        if is_gap_report || answered_probe.is_some_and(|probe| reported.admitted_sequence < probe.last_sequence) {
+        let get_due_sequence =
+            |probe: Probe| if probe_id >= probe.repeat.0 { probe.repeat.1 } else { probe.last_sequence };
+        if is_gap_report || answered_probe.is_some_and(|probe| reported.admitted_sequence < get_due_sequence(probe)) {
             self.resend_commands(reported.admitted_sequence, now, context);
         }
     }
@@ -682,7 +731,7 @@ impl<T> SessionState<T> {
         if (!self.is_synchronized() && !is_probing) || (has_confirmation && self.inbox.is_confirmation_urgent()) {
             delay = options.reorder_delay;
         }
-        if self.commands.has_partial_resend() && !is_probing {
+        if self.commands.is_window_full() && !is_probing {
             delay = delay.min((self.commands.next_resend_time - now).max(options.reorder_delay));
         }
         self.timer.limit_deadline(self.request_deadline.min(now + delay));

@@ -21,7 +21,7 @@ use super::session::{Access, SessionContext, SessionPosition, SessionState};
 use super::timers::{Timer, TimerQueue};
 use crate::ClientError;
 use kenvat_protocol::OverloadCause;
-use kenvat_protocol::throttle::Throttle;
+use kenvat_protocol::throttle::{ADVICE_LIFETIME, Throttle};
 
 /// The most unanswered commands of one session. A claim or a fence must be able to skip all of them.
 const MAX_PENDING_COMMAND_COUNT: usize = MAX_FENCED_SEQUENCE_COUNT as usize;
@@ -149,7 +149,14 @@ impl<T> SessionTable<T> {
 
     /// Returns the window outside which [`Self::submit_command`] refuses the session's ordinary calls.
     pub fn get_admission_window(&self, session: VatId, now: Timestamp) -> Option<AdmissionWindow> {
-        self.throttle.get_window(&self.sessions.get(&session)?.advice, now)
+        self.find_admission_window(self.sessions.get(&session)?, now)
+    }
+
+    /// The cluster does not see the commands that wait in a client, so an overload admits none behind those.
+    #[inline]
+    fn find_admission_window(&self, state: &SessionState<T>, now: Timestamp) -> Option<AdmissionWindow> {
+        let window = self.throttle.get_window(&state.advice, now)?;
+        Some(if state.is_send_window_full() { AdmissionWindow { open_us: 0 } } else { window })
     }
 
     /// Starts to open a session with epoch 0, and returns the `request_id` of its event. `key` must be random.
@@ -270,7 +277,9 @@ impl<T> SessionTable<T> {
         if state.epoch().is_none() {
             return Err(ClientError::SessionTakenOver);
         }
-        if matches!(command, Command::Call { is_urgent: false, .. }) && !self.throttle.is_open(&state.advice, now) {
+        if matches!(command, Command::Call { is_urgent: false, .. })
+            && self.find_admission_window(state, now).is_some_and(|window| !window.contains(now.0))
+        {
             let message =
                 format!("{}: the client follows the cluster's advice; retry later", OverloadCause::LoadShedding);
             return Err(ClientError::Rejected { status: Status::Overloaded, message });
@@ -469,6 +478,9 @@ impl<T> SessionTable<T> {
             SessionResponse::Throttled { session, account, window } => {
                 if let Some(state) = self.sessions.get_mut(&session) {
                     self.throttle.record_advice(&mut state.advice, account, window, now);
+                    if self.throttle.get_window(&state.advice, now).is_some() {
+                        state.freeze_send_window(now + ADVICE_LIFETIME);
+                    }
                 }
             }
             SessionResponse::Ended { session, key, reason } => {
@@ -580,8 +592,7 @@ impl<T> SessionTable<T> {
         update: impl FnOnce(&mut SessionState<T>, &mut SessionContext<T>),
     ) {
         let Some(state) = self.sessions.get_mut(&session).filter(|state| state.end_error().is_none()) else { return };
-        update(state, &mut self.context);
-        state.update_timer(now, &self.context.options);
+        state.apply_update(now, &mut self.context, update);
         self.timers.schedule_timer(TimerKey::Session(session), &mut state.timer);
         if state.is_waiting() {
             self.shards.entry(session.shard()).or_default().sessions.insert(session);

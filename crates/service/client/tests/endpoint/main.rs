@@ -2,6 +2,7 @@
 
 mod model;
 mod scenario;
+mod send_window;
 mod shard;
 mod takeover;
 
@@ -135,16 +136,16 @@ fn long_backlog_is_resent_in_growing_parts() {
     const CALL_COUNT: u64 = 30_000;
     let (mut model, session) = start_model(RoutingOptions::default());
     (1..=CALL_COUNT).for_each(|number| model.submit_call(session, number));
-    assert_eq!(model.intercept_commands().len(), CALL_COUNT as usize);
+    assert_eq!(model.intercept_commands().len(), 764, "the first window has 128 KiB");
 
     let mut part_sizes = Vec::new();
     while model.client_events.len() <= CALL_COUNT as usize {
         let previous_count = model.client_events.len();
         model.run_until(|model| model.client_events.len() > previous_count);
-        model.run_for_ms(15);
+        model.run_for_ms(1);
         part_sizes.push(model.client_events.len() - previous_count);
     }
-    assert_eq!(part_sizes, [4_096, 8_192, 16_384, 1_328]);
+    assert_eq!(part_sizes, [763, 1_526, 3_052, 6_104, 12_208, 6_347]);
     assert!(model.shard.list_executed_calls().into_iter().eq(0..=CALL_COUNT));
 }
 
@@ -596,7 +597,8 @@ fn throttled_sessions_share_one_window_that_spares_cancels_and_expires() {
     assert_eq!(submit_calls("trade", 25), [false, false, true]);
     assert_eq!(submit_calls("cancel_offer", 35), [true; 3]);
     assert_eq!(submit_calls("trade", 120), [true; 3]);
-    assert_eq!(submit_calls("trade", 535), [true; 3]);
+    assert_eq!(submit_calls("trade", 535), [false, false, true], "the shards have admitted none of those calls");
+    assert_eq!(submit_calls("trade", 3_035), [true; 3]);
 }
 
 #[test]
