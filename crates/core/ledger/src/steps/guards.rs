@@ -6,10 +6,12 @@
 
 use kenvat_interface::Amount;
 use kenvat_protocol::state::StateError;
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{OverloadCause, Status};
 use kenvat_shard_state::Refusal;
 
-use super::{IS_COVERED, IS_GUARDED, Lane, Step, Steps};
+use super::{IS_COVERED, IS_GUARDED, Lane, State, Step, Steps};
+use crate::call::Method;
 use crate::ids::{Facet, LedgerObject, PurseKey, PurseObject};
 use crate::lanes::Slot;
 use crate::messages::StepResult;
@@ -40,6 +42,17 @@ impl Steps {
         iterate_parts(amount).for_each(|(item, count)| *self.debit_totals.entry((purse, item)).or_default() += count);
         step.is_counted = true;
         true
+    }
+
+    /// Returns whether the step in `slot` is an offer whose caller has only covered steps before it at its purse. Other debits from
+    /// another shard's entry may be missing from the totals.
+    fn is_offer_behind_covered_steps(&self, slot: Slot) -> bool {
+        let step = self.get_step(slot);
+        let (Method::Offer(_), State::Executing(_), Some(purse)) = (&step.call.method, &step.state, step.purse) else {
+            return false;
+        };
+        let previous = self.lanes.get_previous(Lane::Caller(step.call.caller, purse), slot);
+        previous.is_none_or(|previous| self.get_step(previous).has_flag(IS_COVERED))
     }
 
     /// Takes a step that has ended out of the totals.
@@ -115,14 +128,20 @@ impl Operation<'_> {
         }
     }
 
-    /// Counts a debit that has to wait. If it is covered and from this shard's entry, that learns so without asking, and a trader's
-    /// offers do not wait for the verdicts on its other offers.
+    /// Counts a debit that has to wait. If it is covered, and an offer or from this shard's entry, its entry learns so without asking.
+    /// A trader's offers then do not wait for the verdicts on its other offers.
     pub(super) fn report_covered_debit(&mut self, slot: Slot) -> Result<(), StateError> {
         let step = self.service.steps.get_step(slot);
         let is_local = step.id.entry == self.shard();
+        let is_reportable = is_local
+            || self.service.steps.is_offer_behind_covered_steps(slot)
+                && self.host.get_format_version() >= FORMAT_VERSION_5;
         let is_newly_counted =
-            (is_local || step.has_flag(IS_GUARDED | IS_COVERED)) && self.service.steps.count_debit(slot);
-        if is_newly_counted && is_local && self.is_covered(slot, true)? {
+            (is_reportable || step.has_flag(IS_GUARDED | IS_COVERED)) && self.service.steps.count_debit(slot);
+        if is_newly_counted && is_reportable && self.is_covered(slot, true)? {
+            if !is_local {
+                self.service.steps.modify_step(slot).flags |= IS_COVERED;
+            }
             self.send_result(slot, StepResult::Guarded);
         }
         Ok(())

@@ -183,7 +183,8 @@ pub struct Steps {
     timers: BTreeSet<(u64, Slot)>,
     /// While it is 0, a payout needs no lookup for [`guards`].
     guarded_count: usize,
-    /// By purse and item, or `None` for all, the amounts of the waiting debits that are from this shard's entry, or have got a guard's request.
+    /// By purse and item, or `None` for all, the amounts of the waiting debits that are from this shard's entry, or have got a guard's request,
+    /// or are offers that only covered steps precede.
     debit_totals: HashMap<(PurseKey, Option<u64>), u128>,
 }
 

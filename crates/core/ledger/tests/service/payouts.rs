@@ -386,6 +386,30 @@ fn local_debits_that_await_verdicts_defer_an_offer_only_if_their_purse_does_not_
 }
 
 #[test]
+fn remote_offers_that_await_verdicts_defer_an_offer_only_if_their_purse_may_not_cover_them() {
+    for (transferred_amount, amounts, expected_count) in [(None, [4, 6], 1), (None, [4, 7], 0), (Some(1), [4, 6], 0)] {
+        let mut cluster = Cluster::new();
+        let mints = [true, false].map(|has_policy| cluster.create_ledger(has_policy));
+        let [purse, payee, source] = [0, 0, 1].map(|index| cluster.open_purse(&mints[index], 2 + index as u32, 10));
+        if let Some(amount) = transferred_amount {
+            cluster.start_call(get_caller(1), &purse, "transfer", &(REFERENCE, amount), &[&payee]);
+        }
+        for amount in amounts {
+            cluster.start_offer(get_caller(1), &purse, amount, &source, amount);
+            cluster.run_until_idle();
+            cluster.fail_over(2);
+        }
+        cluster.start_offer(get_caller(1), &source, 1, &purse, 10);
+        cluster.run_until_idle();
+        if transferred_amount.is_some() {
+            cluster.answer_request(0, true);
+            cluster.run_until_idle();
+        }
+        assert_eq!(cluster.offers.len(), expected_count, "{transferred_amount:?}, {amounts:?}");
+    }
+}
+
+#[test]
 fn debits_through_a_spending_facet_are_covered_only_within_its_limit() {
     for (amounts, expected_count) in [([4, 6], 1), ([4, 7], 0)] {
         let mut cluster = Cluster::new();
