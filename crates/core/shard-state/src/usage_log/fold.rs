@@ -1,19 +1,23 @@
-//! Adds a run of journal records to the rows, and then deletes them. A new leader sums the same run again, and continues after the
-//! last key that its predecessor has committed.
+//! Adds a run of journal records to the rows, or carries their sums over into new records, and then deletes them. A new leader sums
+//! the same run again, and continues after the last key that its predecessor has committed.
 
 use std::collections::BTreeMap;
 
 use kenvat_protocol::HashMap;
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_protocol::usage::{UsageCounters, UsageKey};
+use kenvat_protocol::versions::{FORMAT_VERSION_5, FormatVersion};
 
-use super::{PROGRESS_KEY, TAIL_KEY, UsageLog, create_record_key, decode_record, rows};
+use super::{FOLDED_BYTES, PROGRESS_KEY, TAIL_KEY, UsageLog, create_record_key, decode_record, encode_record, rows};
 use crate::StateOverlay;
 
 const READ_RECORD_COUNT: usize = 16;
 /// A step reads no further records once it has this much.
 const READ_BYTES: usize = 64 << 10;
 const WRITTEN_ROW_COUNT: usize = 128;
+const CARRIED_SUM_COUNT: usize = 1024;
+/// Sums are carried only while the journal of the next fold is smaller than this, which holds about 60,000.
+const MAX_CARRIED_BYTES: u64 = FOLDED_BYTES / 4;
 const DELETED_RECORD_COUNT: u64 = 256;
 
 /// What this leader has read of the current fold.
@@ -21,6 +25,8 @@ const DELETED_RECORD_COUNT: u64 = 256;
 pub struct Fold {
     next_serial: u64,
     sums: BTreeMap<UsageKey, UsageCounters>,
+    /// That of the last record.
+    hour: u64,
 }
 
 impl UsageLog {
@@ -28,6 +34,7 @@ impl UsageLog {
     pub fn run_step(
         &mut self,
         current_hour: u64,
+        format_version: FormatVersion,
         overlay: &mut StateOverlay,
         state: &mut dyn StateReader,
     ) -> Result<(), StateError> {
@@ -36,7 +43,11 @@ impl UsageLog {
         if self.fold.next_serial < progress.end_serial {
             return self.read_records(overlay, state);
         } else if progress.folded_serial < progress.end_serial {
-            self.write_rows(overlay, state)?;
+            // An earlier release that took over would answer a waiting reader without the carried sums.
+            let can_carry = format_version >= FORMAT_VERSION_5
+                && self.awaited_serial <= progress.folded_serial
+                && self.tail.size_bytes < MAX_CARRIED_BYTES;
+            self.write_sums(can_carry, overlay, state)?;
             // The sweep passes more rows than the step can add.
             let sweep_key = self.progress.sweep_key;
             self.progress.sweep_key =
@@ -63,7 +74,10 @@ impl UsageLog {
             fold.next_serial = records.last().map_or(progress.end_serial, |(key, _)| key.parts[1] + 1);
             for (_, record) in records {
                 size_bytes += super::RECORD_OVERHEAD_BYTES as usize + record.len();
-                decode_record(&record, |key, counters| *step_sums.entry(key).or_default() += counters)?;
+                decode_record(&record, |key, counters| {
+                    *step_sums.entry(key).or_default() += counters;
+                    fold.hour = key.hour;
+                })?;
             }
         }
         for (key, counters) in step_sums.into_iter().filter(|&(key, _)| Some(key) > progress.last_folded_key) {
@@ -72,13 +86,33 @@ impl UsageLog {
         Ok(())
     }
 
-    fn write_rows(&mut self, overlay: &mut StateOverlay, state: &mut dyn StateReader) -> Result<(), StateError> {
-        for (key, counters) in std::iter::from_fn(|| self.fold.sums.pop_first()).take(WRITTEN_ROW_COUNT) {
-            rows::add_to_rows(key, counters, overlay, state)?;
+    fn write_sums(
+        &mut self,
+        can_carry: bool,
+        overlay: &mut StateOverlay,
+        state: &mut dyn StateReader,
+    ) -> Result<(), StateError> {
+        let (mut carried_sums, mut row_count) = (Vec::new(), 0);
+        while row_count < WRITTEN_ROW_COUNT
+            && carried_sums.len() < CARRIED_SUM_COUNT
+            && let Some((key, counters)) = self.fold.sums.pop_first()
+        {
             self.progress.last_folded_key = Some(key);
+            if can_carry && key.hour == self.fold.hour {
+                carried_sums.push(((key.account, key.vat), counters));
+                continue;
+            }
+            rows::add_to_rows(key, counters, overlay, state)?;
+            row_count += 1;
             if let Some(total) = self.unfolded_totals.as_mut().and_then(|totals| totals.get_mut(&key.account)) {
                 total.subtract(counters);
             }
+        }
+        if !carried_sums.is_empty() {
+            let mut record = Vec::new();
+            encode_record(self.fold.hour, carried_sums.into_iter(), &mut record);
+            self.push_record(record, overlay);
+            self.carried_end_serial = self.tail.next_serial;
         }
         if self.fold.sums.is_empty() {
             (self.progress.folded_serial, self.progress.last_folded_key) = (self.progress.end_serial, None);

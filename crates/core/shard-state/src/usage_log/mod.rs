@@ -1,7 +1,8 @@
 //! Counts what each account and contract uses in each hour, exactly, whichever leader runs the work.
 //!
 //! Each batch appends its own increments to a journal as one record, so they commit with its turns. A *fold* later adds a run of
-//! records to the rows of hours, in bounded steps that each save their progress. `journal/usage-counters.md` has the reasons.
+//! records to the rows of hours, in bounded steps that each save their progress. Unless a reader waits, it *carries* the sums of the
+//! current hour over into new records instead, so that a row is written about once. `journal/usage-counters.md` has the reasons.
 
 mod fold;
 pub mod invariants;
@@ -61,6 +62,8 @@ pub struct UsageLog {
     fold: Fold,
     /// A reader waits for the records before it.
     awaited_serial: u64,
+    /// No record from this serial number on has carried sums.
+    carried_end_serial: u64,
     /// Each account's increments that are in no row yet. It is built when it is first needed.
     unfolded_totals: Option<HashMap<u64, UsageCounters>>,
 }
@@ -81,11 +84,26 @@ fn decode_record(record: &[u8], mut visit: impl FnMut(UsageKey, UsageCounters)) 
     Ok(())
 }
 
+/// `increments` must be in the order of their accounts and vats.
+#[inline]
+fn encode_record(hour: u64, increments: impl Iterator<Item = ((u64, u64), UsageCounters)>, record: &mut Vec<u8>) {
+    write_varint(record, hour);
+    let mut previous_account = 0;
+    for ((account, vat), UsageCounters { turn_count, fuel_used, written_bytes, cost_ns }) in increments {
+        let account_difference = account - std::mem::replace(&mut previous_account, account);
+        for value in [account_difference, vat, turn_count, fuel_used, written_bytes, cost_ns] {
+            write_varint(record, value);
+        }
+    }
+}
+
 impl UsageLog {
     pub fn open(state: &mut dyn StateReader) -> Result<Self, StateError> {
         let overlay = StateOverlay::default();
+        let tail: Tail = overlay.read_record(state, TAIL_KEY)?.unwrap_or_default();
         Ok(Self {
-            tail: overlay.read_record(state, TAIL_KEY)?.unwrap_or_default(),
+            tail,
+            carried_end_serial: tail.next_serial,
             progress: overlay.read_record(state, PROGRESS_KEY)?.unwrap_or_default(),
             ..Self::default()
         })
@@ -108,21 +126,21 @@ impl UsageLog {
             return;
         }
         let mut record = Vec::with_capacity(8 + 20 * self.increments.len());
-        write_varint(&mut record, time_us / HOUR_US);
         self.increments.sort_unstable_by_key(|&(key, _)| key);
-        let mut previous_account = 0;
-        for increments in self.increments.chunk_by(|(first_key, _), (second_key, _)| first_key == second_key) {
-            let ((account, vat), mut counters) = increments[0];
+        let runs = self.increments.chunk_by(|(first_key, _), (second_key, _)| first_key == second_key);
+        let sums = runs.map(|increments| {
+            let (key @ (account, _), mut counters) = increments[0];
             increments[1..].iter().for_each(|&(_, increment)| counters += increment);
-            let UsageCounters { turn_count, fuel_used, written_bytes, cost_ns } = counters;
-            let account_difference = account - std::mem::replace(&mut previous_account, account);
-            for value in [account_difference, vat, turn_count, fuel_used, written_bytes, cost_ns] {
-                write_varint(&mut record, value);
-            }
             self.unfolded_totals.iter_mut().for_each(|totals| *totals.entry(account).or_default() += counters);
-        }
+            (key, counters)
+        });
+        encode_record(time_us / HOUR_US, sums, &mut record);
         self.increments.clear();
         self.increments.shrink_to(RETAINED_INCREMENT_COUNT);
+        self.push_record(record, overlay);
+    }
+
+    fn push_record(&mut self, record: Vec<u8>, overlay: &mut StateOverlay) {
         self.tail.size_bytes += RECORD_OVERHEAD_BYTES + record.len() as u64;
         overlay.put_bytes(create_record_key(self.tail.next_serial), record.into());
         self.tail.next_serial += 1;
@@ -147,7 +165,11 @@ impl UsageLog {
             self.append_record(time_us, overlay);
             u64::MAX
         });
-        let awaited_serial = awaited_serial.min(self.tail.next_serial);
+        let awaited_serial = match awaited_serial.min(self.tail.next_serial) {
+            0 => 0,
+            // A leader that did not know of this reader may have carried its records.
+            serial => serial.max(self.carried_end_serial),
+        };
         // The rows are read from the committed state.
         let committed: Progress = StateOverlay::default().read_record(state, PROGRESS_KEY)?.unwrap_or_default();
         if awaited_serial <= committed.folded_serial {

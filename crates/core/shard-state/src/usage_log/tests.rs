@@ -3,6 +3,7 @@ use std::collections::BTreeMap;
 use kenvat_protocol::state::{MemoryState, WriteBatch};
 use kenvat_protocol::tables::{HOURLY_VAT_USAGE, STORED_SIZES};
 use kenvat_protocol::usage::{NO_VAT, OTHER_VATS};
+use kenvat_protocol::versions::FORMAT_VERSION_5;
 use kenvat_protocol::{BatchId, ShardId};
 
 use super::*;
@@ -45,7 +46,7 @@ impl Fixture {
 
     fn commit_batch(&mut self) {
         if self.log.is_step_due() {
-            self.log.run_step(self.hour, &mut self.overlay, &mut self.state).unwrap();
+            self.log.run_step(self.hour, FORMAT_VERSION_5, &mut self.overlay, &mut self.state).unwrap();
         }
         let mut batch = WriteBatch::default();
         self.log.append_record(self.hour * HOUR_US, &mut self.overlay);
@@ -60,7 +61,7 @@ impl Fixture {
     /// The lost batch also has a step of the fold.
     fn fail_over(&mut self) {
         if self.log.is_step_due() {
-            self.log.run_step(self.hour, &mut self.overlay, &mut self.state).unwrap();
+            self.log.run_step(self.hour, FORMAT_VERSION_5, &mut self.overlay, &mut self.state).unwrap();
         }
         (self.log, self.overlay) = (UsageLog::open(&mut self.state).unwrap(), StateOverlay::default());
         self.open_increments.clear();
@@ -171,6 +172,57 @@ fn journal_and_rows_are_bounded_without_a_reader() {
     }
     assert_eq!(fixture.state.values.keys().filter(|key| key.table == HOURLY_VAT_USAGE).count(), 1);
     assert_eq!(fixture.read_rows(UsageQuery { is_by_vat: false, ..ALL_ROWS }).len(), 2);
+}
+
+/// Adds batches with 1,000 of 3,000 accounts, until a fold starts.
+fn fill_journal(fixture: &mut Fixture) {
+    for batch_index in 0..1000 {
+        (0..1000).for_each(|index| fixture.add_usage(get_account(1 + 3 * index + batch_index % 3), NO_VAT, 1 << 40));
+        fixture.commit_batch();
+        if fixture.log.is_step_due() {
+            return;
+        }
+    }
+    panic!("no fold has started");
+}
+
+#[test]
+fn folds_without_a_reader_write_only_the_rows_of_past_hours() {
+    let mut fixture = Fixture { hour: FIRST_HOUR, ..Fixture::default() };
+    let row_counts = [0, 0, 1, 0].map(|added_hours| {
+        fixture.hour += added_hours;
+        fill_journal(&mut fixture);
+        while fixture.log.is_step_due() {
+            fixture.commit_batch();
+        }
+        invariants::assert_bounded_usage_journal(&fixture.state);
+        fixture.state.values.keys().filter(|key| key.table == HOURLY_VAT_USAGE).count()
+    });
+    assert_eq!(row_counts, [0, 0, 3000, 3000]);
+    assert_eq!(fixture.read_rows(ALL_ROWS), fixture.expected_rows);
+}
+
+#[test]
+fn reader_gets_the_sums_that_a_new_leader_has_carried() {
+    // The first leader that the repeated query reaches has carried them itself, or has only found them.
+    for (step_count, has_second_failover) in [(64, false), (66, true), (100, false), (100, true)] {
+        let mut fixture = Fixture { hour: FIRST_HOUR, ..Fixture::default() };
+        fill_journal(&mut fixture);
+        let UsageAnswer::Pending { awaited_serial } = fixture.send_query(&ALL_ROWS) else { panic!("no fold has run") };
+        fixture.fail_over();
+        let expected_total = fixture.expected_rows.first_key_value().map(|(_, &counters)| counters);
+        for _ in 0..step_count {
+            fixture.commit_batch();
+            let total = fixture.log.read_total(get_account(1), 0, &mut fixture.overlay, &mut fixture.state);
+            assert_eq!(total.ok(), expected_total);
+        }
+        assert!(step_count < 100 || fixture.log.tail.next_serial > awaited_serial, "no sum was carried");
+        if has_second_failover {
+            fixture.fail_over();
+        }
+        let rows = fixture.read_rows(UsageQuery { awaited_serial: Some(awaited_serial), ..ALL_ROWS });
+        assert!(rows == fixture.expected_rows, "step_count {step_count}");
+    }
 }
 
 #[test]

@@ -38,6 +38,7 @@ impl Vats {
     /// Takes one step of the log's work, if it has any.
     #[inline]
     pub fn maintain_usage_log(&mut self, context: &mut VatContext) -> Result<(), StateError> {
+        let format_version = self.get_format_version(context.runtime);
         let Shared { usage_log, clock, overlay, accounts, .. } = &mut self.shared;
         if accounts.is_size_rewind_due() {
             accounts.rewind_sizes(clock.time_us(), context.state)?;
@@ -46,6 +47,11 @@ impl Vats {
             return Ok(());
         }
         // No step of the wall clocks advances the steady time.
-        usage_log.run_step(clock.time_us().min(clock.get_steady_time_us()) / HOUR_US, overlay, context.state)
+        usage_log.run_step(
+            clock.time_us().min(clock.get_steady_time_us()) / HOUR_US,
+            format_version,
+            overlay,
+            context.state,
+        )
     }
 }
