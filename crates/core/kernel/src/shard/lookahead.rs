@@ -128,7 +128,9 @@ impl Shard {
             if index % LOOKAHEAD_COUNT == 0 {
                 let group = &remaining_messages.as_slice()[..self.prefetch_messages(remaining_messages.as_slice())];
                 let calls = group.iter().filter(|message| matches!(message.kind, MessageKind::Call { .. }));
-                prefetch_budgets(&Lookahead::from_iter(calls.map(|call| call.account)), WorkKind::Deliveries, context);
+                let counts = &context.runtime.cost_limiter().delivery_counts;
+                let accounts = calls.map(|call| call.account).filter(|&account| counts.is_frequent(account));
+                prefetch_budgets(&Lookahead::from_iter(accounts), WorkKind::Deliveries, context);
             }
             let Some(message) = remaining_messages.next() else { break };
             self.deliver_message(self.received.origins[index], message, context)?;

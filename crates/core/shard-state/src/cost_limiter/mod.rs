@@ -5,6 +5,7 @@
 //! accounts, which stay within their credit, get calls on the thread. Idle time pays for the clients' calls themselves.
 
 mod budget;
+mod delivery_counts;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 use kenvat_protocol::{AccountId, HashMap, Timestamp};
 
 use self::budget::{Budget, HEAVY_COST_S, PERIOD, RECENT_HORIZON_S, get_decay, get_period};
+use self::delivery_counts::DeliveryCounts;
 use crate::cost::{Credit, OUTPUT_BYTE_COST_NS};
 
 /// The part of the thread that the pool lends at least.
@@ -113,6 +115,7 @@ pub struct CostLimiter {
     /// The budgets that have not been charged since `rotated_at`.
     idle_budgets: HashMap<Payer, Budget>,
     rotated_at: Timestamp,
+    pub delivery_counts: DeliveryCounts,
     /// The payers whose work waits, with whether their debts have reached [`LARGE_DEBT_S`].
     debts: BTreeMap<Payer, (DebtId, bool)>,
     /// When the next large debt may end.
@@ -161,6 +164,7 @@ impl CostLimiter {
 
     fn end_period(&mut self, period_count: u64) {
         let now = self.now;
+        self.delivery_counts.end_period();
         self.recent_call_count *= get_decay(period_count, RECENT_HORIZON_S);
         let ended_count = CONFIRMATION_PERIOD_COUNT.min(period_count as usize);
         self.period_call_counts.rotate_right(ended_count);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kenvat_protocol::Role;
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::defect::{Defect, is_injected};
-use kenvat_protocol::message::MessageKind;
+use kenvat_protocol::message::{Message, MessageKind};
 use kenvat_protocol::usage::{NO_VAT, UsageCounters};
 use kenvat_shard_state::cost::{
     CLIENT_CALL_CREDIT, Credit, EFFECT_COST, FAILURE_COST, FREE_OUTPUT_BYTES, INPUT_COST, MAX_SERVICE_CALL_CREDIT,
@@ -75,9 +75,15 @@ impl Vats {
         self.shared.charge_cost(payer, NO_VAT, cost, credit, context.runtime);
     }
 
-    /// Counts the delivery of a call from another shard towards the use of `payer`, whose sender has paid for it.
+    /// Counts the delivery of a call from another shard towards the use of its account, whose sender has paid for it.
     #[inline]
-    pub fn record_delivery(&mut self, payer: Payer, context: &mut VatContext) {
+    pub fn record_delivery(&mut self, call: &Message, context: &mut VatContext) {
+        // The credit pays for the fuel of a message between ledger services. Any other would leave it unused.
+        let needs_credit = call.sender.role() == Some(Role::Ledger) && call.receiver().role() == Some(Role::Ledger);
+        if !context.runtime.cost_limiter.delivery_counts.count_delivery(call.account) && !needs_credit {
+            return;
+        }
+        let payer = Payer(call.account, WorkKind::Deliveries);
         let get_rate = || self.shared.accounts.get_reserved_rate(payer.0);
         context.runtime.cost_limiter.charge_cost(
             payer,
