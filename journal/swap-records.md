@@ -56,6 +56,16 @@ With 384 shards, a swap took 141 µs against about 105, in 0.64 batches, and eac
 A converted purse stays on its ledger's shard, so its calls go through the entry on the caller's shard. Such a swap makes 24.8 deliveries and 14 channel
 messages, and writes 1,940 bytes of log (2,060 before these changes). The entry's records and lanes have 9.5% of the samples. That is the gap to 0.3.0, which had no entry, and it remains.
 
+After 0.4.0, an offer [opens only after its caller's earlier debits](bugs/read-includes-later-payout.md), which a converted purse reports two commits later, or four with a policy. A busy trader
+nearly always has an offer that awaits a verdict, so its swaps took nine commits, against at most seven in 0.3.0. The purse's shard now reports a covered offer at once, as it did only to its own
+entry, which restores the seven.
+
+| Not built | Why not |
+|---|---|
+| Checking the destination at the payout, by the times of its revocations, which saves 4 of 14 messages | Clocks alone would then decide whether a revocation diverts an offer that was already open. |
+| Checking the destination of a deferred offer early, and releasing it by a separate message | It saves a commit of swaps that do not set the p99, for one more message. |
+| Holding an offer at its entry instead of deferring its check | A trader would make one offer per round trip. |
+
 The rejected swaps of a saturated run are `load_shedding` at the shard of the popular ledger. 0.3.0 rejected 3,722 with the same data.
 
 ## Refusals of busy traders

@@ -22,6 +22,21 @@ To be exact, an increment must be in the batch of its turn. Only the last option
   of a fold sweeps four times as many rows as it can add.
 - **Expiry uses the lower of the wall and the steady time,** so that a wrong clock deletes no history.
 
+### Carried sums
+
+A fold read and wrote three rows for each of its keys, about twice a minute under load. With [an account for each trader](realistic-traffic.md), a shard's fold has up to 37,000 keys at a
+tenth of the full size, and the folds doubled the p99.
+
+| Option | Judgment |
+|---|---|
+| Scan the rows of a step instead of reading each | The scan would pass up to 400 days of each account's hours. |
+| A larger journal | The first `get_usage` of a leader and every report read all of it. |
+| Rows of increments, which readers add up | They would need a compaction of their own. |
+| **Append the current hour's sums to the journal again** | Chosen. The format of the records and the protocol of a fold stay, and a row is written about once. |
+
+This postpones rows, and does not avoid them: a key that occurs once is written when its hour has ended or a report is requested, and is summed again by each fold until then. Beyond 1 MiB of sums,
+a fold writes rows as before. A waiting reader stops the carrying. It also waits for what a new leader may have carried meanwhile, which 0.4.0 would not do, so this starts with format version 5.
+
 ### Byte-hours
 
 | Option | Why not |
