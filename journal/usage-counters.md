@@ -35,7 +35,7 @@ tenth of the full size, and the folds doubled the p99.
 | **Append the current hour's sums to the journal again** | Chosen. The format of the records and the protocol of a fold stay, and a row is written about once. |
 
 This postpones rows, and does not avoid them: a key that occurs once is written when its hour has ended or a report is requested, and is summed again by each fold until then. Beyond 1 MiB of sums,
-a fold writes rows as before. A waiting reader stops the carrying. It also waits for what a new leader may have carried meanwhile, which 0.4.0 would not do, so this starts with format version 5.
+a fold writes rows as before, but in steps of a quarter the size unless a reader waits. A waiting reader stops the carrying. It also waits for what a new leader may have carried meanwhile, which 0.4.0 would not do, so this starts with format version 5.
 
 ### Byte-hours
 

@@ -14,7 +14,9 @@ use crate::StateOverlay;
 const READ_RECORD_COUNT: usize = 16;
 /// A step reads no further records once it has this much.
 const READ_BYTES: usize = 64 << 10;
-const WRITTEN_ROW_COUNT: usize = 128;
+/// The keys whose rows one step writes, with three reads for each, and the same while a reader waits.
+const WRITTEN_KEY_COUNT: usize = 32;
+const AWAITED_KEY_COUNT: usize = 128;
 const CARRIED_SUM_COUNT: usize = 1024;
 /// Sums are carried only while the journal of the next fold is smaller than this, which holds about 60,000.
 const MAX_CARRIED_BYTES: u64 = FOLDED_BYTES / 4;
@@ -43,15 +45,16 @@ impl UsageLog {
         if self.fold.next_serial < progress.end_serial {
             return self.read_records(overlay, state);
         } else if progress.folded_serial < progress.end_serial {
+            let is_awaited = progress.folded_serial < self.awaited_serial;
+            let key_count = if is_awaited { AWAITED_KEY_COUNT } else { WRITTEN_KEY_COUNT };
             // An earlier release that took over would answer a waiting reader without the carried sums.
-            let can_carry = format_version >= FORMAT_VERSION_5
-                && self.awaited_serial <= progress.folded_serial
-                && self.tail.size_bytes < MAX_CARRIED_BYTES;
-            self.write_sums(can_carry, overlay, state)?;
+            let can_carry =
+                format_version >= FORMAT_VERSION_5 && !is_awaited && self.tail.size_bytes < MAX_CARRIED_BYTES;
+            self.write_sums(key_count, can_carry, overlay, state)?;
             // The sweep passes more rows than the step can add.
             let sweep_key = self.progress.sweep_key;
             self.progress.sweep_key =
-                rows::delete_expired_rows(sweep_key, 4 * WRITTEN_ROW_COUNT, current_hour, overlay, state)?;
+                rows::delete_expired_rows(sweep_key, 4 * key_count, current_hour, overlay, state)?;
         } else if progress.first_serial < progress.end_serial {
             let end_serial = progress.end_serial.min(progress.first_serial + DELETED_RECORD_COUNT);
             (progress.first_serial..end_serial).for_each(|serial| overlay.delete(create_record_key(serial)));
@@ -86,14 +89,16 @@ impl UsageLog {
         Ok(())
     }
 
+    /// Writes the rows of at most `key_count` sums.
     fn write_sums(
         &mut self,
+        mut key_count: usize,
         can_carry: bool,
         overlay: &mut StateOverlay,
         state: &mut dyn StateReader,
     ) -> Result<(), StateError> {
-        let (mut carried_sums, mut row_count) = (Vec::new(), 0);
-        while row_count < WRITTEN_ROW_COUNT
+        let mut carried_sums = Vec::new();
+        while key_count > 0
             && carried_sums.len() < CARRIED_SUM_COUNT
             && let Some((key, counters)) = self.fold.sums.pop_first()
         {
@@ -103,7 +108,7 @@ impl UsageLog {
                 continue;
             }
             rows::add_to_rows(key, counters, overlay, state)?;
-            row_count += 1;
+            key_count -= 1;
             if let Some(total) = self.unfolded_totals.as_mut().and_then(|totals| totals.get_mut(&key.account)) {
                 total.subtract(counters);
             }
