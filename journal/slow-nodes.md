@@ -120,3 +120,57 @@ Copying only above 2.5 times the mean load instead of 2 saved a fifth of the mod
 
 Taking all replicas off slow machines was not built. In an outage a commit
 needs both survivors, so it would help there too, but it would copy a fifth of all data, and again whenever other machines become slow.
+
+## Congestion, and machines that become starved
+
+At 0.4.0 the slowest tenth of the machines set the p99, and the busiest trader's shard stayed on a starved one. One host has equal cores, so the question for many machines was which leaders delay which swaps, and by what signal
+the controller could know. 100 two-core machines in three zones ran `--scale 0.1` at `--rate` 300,000 to 380,000, which gives the busiest shards about their load of 200 machines. The builds had no execution profile. Temporary
+log lines recorded every report, and the latency of every shard's swaps.
+
+The percentage points by which more of a shard's swaps exceeded 250 ms than of all swaps, with 0.4.0's balancing. The median delay was 1.5 ms.
+
+| Its leader's delay of frames, ms | Kernel thread busy below 60% | 60 to 70% | 70 to 80% | Above 80% |
+|---|---|---|---|---|
+| Below 2.5 | -2 to -1 | -1 | -1 to 0 | 0 to 6 |
+| 2.5 to 4 | 0 | 1 | 4 | 16 |
+| 4 to 6 | 2 to 3 | 7 | 10 | 36 |
+| 6 to 10 | 9 to 12 | 18 | 25 | 43 |
+| Above 10 | 11 to 52 | 60 | 74 | 78 |
+
+So the tail is a machine that is both starved and busy. The controller underrated both:
+
+| Observation | Change |
+|---|---|
+| Busy time saturates. Without stolen time, 29,000 turns/s took 34%, 65,000 took 77%, and 113,000 took 91%, because longer slices have cheaper turns. In an outage, a saturated worker with six shards looked like the fastest machine, and two leaderships moved in 6 s. | On a grid, a worker reports −ln(1 − busy) instead, which is about proportional to its turns. Waits for a core are part of the busy time, and so count more the busier it is. |
+| Stolen time rose from 20 to 58% within 10 s. A starved worker counted as hot because its turns took longer, so its delay was ignored. Healthy workers kept a delay of 1.3 to 2.5 ms at 100,000 turns/s. | Only one hot shard excuses a delay, and not if the same rate of turns was faster before. A node's sustained delay rises 2.5 times as fast. |
+| Nodes with delays of 23 and 30 ms kept three shards for 10 s, since no follower had room. | An urgent relief takes 2 s instead of 5, and is a chain of up to five moves. A shard of a starved leader gets a new follower after 3 s instead of 20. |
+| With those, two to five leaderships moved per second. Each costs 3% of its shard's swaps of 2 s their limit of 250 ms. | On a grid, an ordinary move needs 1.5 times the mean load instead of 1.25. |
+
+One run each, in this order, on the same machines, with a warm-up of 20 s. Stolen time changes from minute to minute, so only large differences count. The changes were not measured one by one.
+
+| `--rate` | Balancing | p99, ms | Rejected |
+|---|---|---|---|
+| 380,000 | 0.4.0 | 651 | 5,523 |
+| | Chains and reserved machines (below), without the other changes | 1,139 | 15,944 |
+| 320,000 | The first three rows without the faster copy, and reserved machines | 367 | 0 |
+| | 0.4.0 | 3,129 | 5,107 |
+| | The first three rows without the faster copy | 239 | 226 |
+
+In the run of 3,129 ms, the busiest agent's shard had two starved leaders in turn, and stayed on each for over 10 s. With a zone lost at 300,000, by the median second:
+
+| Balancing | p99 before, ms | From 10 s after the loss | Rejected | Longest stall at the loss, ms |
+|---|---|---|---|---|
+| All rows | 243 | 580 | 10,530 | 860; 1,435 later, at a hand-over |
+| All rows, and reserved machines | 250 | 410 | 0 | 1,025 |
+
+### Reserved machines for the heaviest shards
+
+A shard above 1.25 times the mean worker's load was copied to the machine with the shortest turns, and its weight counted as load of its successor, whose own shards then left. In the controller's model it took the three heaviest
+shards from 0.75 to 1.0 of a thread to 0.52 to 0.60. It was not kept:
+
+- On machines its gain was within the noise. The worse outage above came from one starved worker with six ordinary shards.
+- The time per turn does not find the fastest machine. An agent's turn takes twice a trader's, so it mostly shows which contracts a worker runs. One shard was copied three times in 7 s.
+- The best machine does not stay the best. One went from no stolen time to 33% while it led the busiest trader.
+- It doubled the moves, on machines and in the model.
+
+A hand-over from the winner of an election to the planned successor, before either serves, was not built. It would add an election to half of all failovers, and the longest stalls at the loss were already near 1 s.

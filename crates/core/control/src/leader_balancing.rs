@@ -11,17 +11,26 @@ use crate::balancing::{Balancer, HOT_LOAD_RATIO};
 /// stalls the shard briefly and empties its caches, so small imbalances stay.
 const HIGH_LOAD_RATIO: f64 = 1.25;
 const LOW_LOAD_RATIO: f64 = 0.6;
+/// Replaces the first on a grid, whose loads include congestion and delays, and so vary more.
+const HIGHER_LOAD_RATIO: f64 = 1.5;
 /// After a move, its target has at most this fraction of the load that its source had. The loads must therefore change by
 /// more than half before the move is reversed, however light the shard is.
 const MAX_TARGET_LOAD_RATIO: f64 = 0.8;
-/// Replaces that fraction if the source is above one of [`OVERLOAD_RATIOS`] times the mean load, and the target stays below it.
+/// Replaces that fraction if the source is above one of the two high loads, and the target stays below it.
 const MAX_UNLOADED_TARGET_RATIO: f64 = 0.9;
-const OVERLOAD_RATIOS: [f64; 2] = [HIGH_LOAD_RATIO, 1.5];
 /// A follower takes a leadership from a slow worker if it then has at most this multiple of the mean load, and of the mean number
 /// of leaderships. The number matters because the load may shift.
 const MAX_RELIEF_LOAD_RATIO: f64 = 1.75;
-/// A leadership moves only after its worker's imbalance has lasted for this many rounds.
+/// A leadership moves only after its worker's imbalance has lasted for this many rounds, or for the second count if its relief is urgent on a grid.
 const MIN_IMBALANCE_ROUND_COUNT: u32 = 5;
+const MIN_URGENT_ROUND_COUNT: u32 = 2;
+/// A worker's relief is urgent from the second of these multiples of the mean load, and from the first at this utilization of its threads.
+const URGENT_LOAD_RATIOS: [f64; 2] = [HIGHER_LOAD_RATIO, HOT_LOAD_RATIO];
+const URGENT_UTILIZATION: f64 = 0.75;
+/// The moves of an urgent relief. Any other has at most two.
+const MAX_CHAIN_LENGTH: usize = 5;
+/// The moves that the search for one chain tries. It bounds the round's duration.
+const MAX_SEARCH_STEP_COUNT: usize = 512;
 
 #[derive(Clone, Copy)]
 struct LeaderMove {
@@ -32,6 +41,13 @@ struct LeaderMove {
     target: WorkerId,
     /// Whether the shard then shares its worker with more or fewer partitions of its ledgers.
     peer_count_change: Ordering,
+}
+
+struct ChainSearch {
+    source: WorkerId,
+    max_load: f64,
+    moves: Vec<LeaderMove>,
+    remaining_step_count: usize,
 }
 
 impl Balancer<'_> {
@@ -114,16 +130,18 @@ impl Balancer<'_> {
         let mut sources: Vec<WorkerId> = self.loads.keys().copied().collect();
         sources.sort_by_cached_key(|worker| (Reverse(self.loads[worker] as u64), *worker));
         for source in sources {
-            let moves = self.find_leader_move(source).map(|best| vec![best]).or_else(|| self.find_move_pair(source));
+            let moves = self.find_leader_move(source).map(|best| vec![best]).or_else(|| self.find_move_chain(source));
             // The best moves wait for a cold worker, because the next best might move the hot shard itself. A source
             // that is this far above the mean cannot wait.
-            let is_urgent = self.loads[&source] > HOT_LOAD_RATIO * self.mean_load;
+            let is_urgent = self.needs_urgent_relief(source);
             let is_warm =
                 |step: &LeaderMove| !cold_workers.contains(&step.source) && !cold_workers.contains(&step.target);
             let Some(moves) = moves.filter(|moves| is_urgent || moves.iter().all(is_warm)) else { continue };
             let round_count = previous_counts.get(&source).map_or(1, |count| count + 1);
             imbalance_round_counts.insert(source, round_count);
-            for step in moves.into_iter().filter(|_| round_count >= MIN_IMBALANCE_ROUND_COUNT) {
+            let min_round_count =
+                if is_urgent && self.costs.is_on_grid() { MIN_URGENT_ROUND_COUNT } else { MIN_IMBALANCE_ROUND_COUNT };
+            for step in moves.into_iter().filter(|_| round_count >= min_round_count) {
                 self.budgets.record_move(step.shard);
                 cold_workers.insert(self.move_leader(step.shard, step.replica_index));
             }
@@ -173,13 +191,14 @@ impl Balancer<'_> {
 
     /// Returns whether `source_load` is too high, and `target_load` is both acceptable and clearly lower.
     fn ends_overload(&self, source_load: f64, target_load: f64) -> bool {
-        OVERLOAD_RATIOS.iter().any(|ratio| (target_load..source_load).contains(&(ratio * self.mean_load)))
+        let high_loads = [self.get_high_load(), HIGHER_LOAD_RATIO * self.mean_load];
+        high_loads.iter().any(|load| (target_load..source_load).contains(load))
             && target_load <= MAX_UNLOADED_TARGET_RATIO * source_load
     }
 
     /// Returns the useful move that leaves its target least loaded, so light shards go first.
     fn find_leader_move(&self, source: WorkerId) -> Option<LeaderMove> {
-        let (source_load, high_load) = (self.loads[&source], HIGH_LOAD_RATIO * self.mean_load);
+        let (source_load, high_load) = (self.loads[&source], self.get_high_load());
         let is_useful = |step: &LeaderMove| {
             let target_load = self.predict_load(step.target, &[*step]);
             let is_imbalanced = source_load > high_load || self.loads[&step.target] < LOW_LOAD_RATIO * self.mean_load;
@@ -192,19 +211,50 @@ impl Balancer<'_> {
         moves.min_by_key(|step| (self.predict_load(step.target, &[*step]) as u64, step.shard))
     }
 
-    /// Returns two moves that together relieve `source`: its follower makes room by handing a shard on, or back to `source`.
-    fn find_move_pair(&self, source: WorkerId) -> Option<Vec<LeaderMove>> {
-        let source_load = Some(self.loads[&source]).filter(|&load| load > HIGH_LOAD_RATIO * self.mean_load)?;
-        let list_moves = |worker| self.list_leader_moves(worker).filter(|step| step.peer_count_change.is_le());
-        let pairs = list_moves(source).flat_map(|first| list_moves(first.target).map(move |second| [first, second]));
-        let get_max_load = |pair: &[LeaderMove; 2]| {
-            [source, pair[0].target, pair[1].target]
-                .map(|id| self.predict_load(id, pair))
-                .into_iter()
-                .fold(0.0, f64::max)
+    /// Returns the fewest moves that together relieve `source`: its followers make room by handing shards on, or back to `source`.
+    fn find_move_chain(&self, source: WorkerId) -> Option<Vec<LeaderMove>> {
+        let source_load = Some(self.loads[&source]).filter(|&load| load > self.get_high_load())?;
+        let max_load = MAX_TARGET_LOAD_RATIO * source_load;
+        let mut search =
+            ChainSearch { source, max_load, moves: Vec::new(), remaining_step_count: MAX_SEARCH_STEP_COUNT };
+        let max_move_count = if self.needs_urgent_relief(source) { MAX_CHAIN_LENGTH } else { 2 };
+        (2..=max_move_count).any(|move_count| self.extend_chain(&mut search, move_count)).then_some(search.moves)
+    }
+
+    /// Returns whether at most `move_count` further moves leave all workers of the chain within its `max_load`, and adds those.
+    fn extend_chain(&self, search: &mut ChainSearch, move_count: usize) -> bool {
+        let mut workers = search.moves.iter().rev().map(|step| step.target).chain([search.source]);
+        let Some(worker) = workers.find(|&worker| self.predict_load(worker, &search.moves) > search.max_load) else {
+            return true;
         };
-        let (max_load, pair) = pairs.map(|pair| (get_max_load(&pair), pair)).min_by_key(|&(load, _)| load as u64)?;
-        (max_load <= MAX_TARGET_LOAD_RATIO * source_load).then(|| pair.to_vec())
+        if move_count == 0 {
+            return false;
+        }
+        let mut steps = Vec::from_iter(self.list_leader_moves(worker).filter(|step| {
+            (step.peer_count_change.is_le() && self.get_weight(step.shard, step.target) <= search.max_load)
+                && search.moves.iter().all(|earlier| earlier.shard != step.shard)
+        }));
+        steps.sort_by_cached_key(|step| self.predict_load(step.target, &[*step]) as u64);
+        for step in steps {
+            let Some(step_count) = search.remaining_step_count.checked_sub(1) else { break };
+            search.remaining_step_count = step_count;
+            search.moves.push(step);
+            if self.extend_chain(search, move_count - 1) {
+                return true;
+            }
+            search.moves.pop();
+        }
+        false
+    }
+
+    fn get_high_load(&self) -> f64 {
+        self.mean_load * if self.costs.is_on_grid() { HIGHER_LOAD_RATIO } else { HIGH_LOAD_RATIO }
+    }
+
+    /// Returns whether `worker` is far above the mean load, or clearly above it and so busy that its calls queue.
+    pub fn needs_urgent_relief(&self, worker: WorkerId) -> bool {
+        let [min_load, max_load] = URGENT_LOAD_RATIOS.map(|ratio| ratio * self.mean_load);
+        self.loads[&worker] > (URGENT_UTILIZATION * self.costs.get_thread_capacity()).max(min_load).min(max_load)
     }
 
     /// Returns the new leader.

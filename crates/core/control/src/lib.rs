@@ -24,7 +24,7 @@ mod successors;
 pub use checkpoint::Checkpoint;
 pub use controller::{ControlOptions, Controller, LeaderReport, WorkerReport};
 pub use disk_space::DiskReport;
-pub use load::ShardLoad;
+pub use load::{ShardLoad, compute_congestion_factor};
 pub use map_forks::ForkResolution;
 pub use membership::{check_location, create_founding_map};
 pub use placement::choose_shards_per_worker;

@@ -19,12 +19,15 @@ const FORMER_LEADER_SMOOTHING: f64 = 0.002;
 const MAX_SPEED_RATIO: f64 = 2.0;
 /// A node's weights grow in proportion to its sustained delay above this multiple of the median node's.
 const MAX_NORMAL_DELAY_RATIO: f64 = 1.5;
+/// A saturated kernel thread waits for its worker for the rest of the time, so a higher utilization is noise.
+const MAX_MEASURED_UTILIZATION: f64 = 0.92;
 
 /// What a leader measured in one report interval.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardLoad {
     pub turns_per_s: u64,
-    /// The time that the turns and their batches took, including any wait for a core. It is zero if it is not measured.
+    /// The time that the turns and their batches took, including any wait for a core, and on a grid times
+    /// [`compute_congestion_factor`]. It is zero if it is not measured.
     pub busy_us_per_s: u64,
     /// The messages that wait for a turn.
     pub backlog_count: u64,
@@ -38,6 +41,15 @@ impl ShardLoad {
     pub(crate) fn get_demand_per_s(&self) -> u64 {
         self.turns_per_s.saturating_add(self.backlog_count)
     }
+}
+
+/// Returns the factor that makes the busy time of a kernel thread on a grid proportional to its work.
+///
+/// Such a thread starts a slice whenever it has input, so more work makes its slices longer and each turn cheaper. Its `utilization` approaches
+/// 1 exponentially, and by that alone a saturated thread would look fast and little busier than the mean. See `journal/slow-nodes.md`.
+pub fn compute_congestion_factor(utilization: f64) -> f64 {
+    let utilization = utilization.clamp(1e-6, MAX_MEASURED_UTILIZATION);
+    -(-utilization).ln_1p() / utilization
 }
 
 /// Turns, and the time that they took.
@@ -148,6 +160,11 @@ impl CostModel {
         self.mean_turn_us.map_or(f64::INFINITY, |turn_us| 1e6 / turn_us)
     }
 
+    /// Returns whether the workers report delays. Their loads then include congestion too.
+    pub fn is_on_grid(&self) -> bool {
+        !self.delay_ratios.is_empty()
+    }
+
     pub fn is_slow(&self, worker: WorkerId) -> bool {
         self.get_delay_ratio(worker) > SLOW_DELAY_RATIO
     }
@@ -179,5 +196,19 @@ impl CostModel {
         // If the leader's other shards have longer turns, that is due to their contracts and not to its speed.
         let cost = last_timing.get_cost(mean_turn_us);
         Some(cost * (worker_cost / leader_cost.min(cost)).clamp(MAX_SPEED_RATIO.recip(), MAX_SPEED_RATIO))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The pairs are the turns per second and the utilizations of two-core machines without stolen time.
+    #[test]
+    fn congestion_factor_keeps_a_saturated_thread_from_looking_fast() {
+        let [light_us, saturated_us] = [(46_000.0, 0.48), (113_000.0, 0.91)]
+            .map(|(turns_per_s, utilization)| 1e6 * utilization * compute_congestion_factor(utilization) / turns_per_s);
+        assert!(saturated_us > light_us, "saturated_us {saturated_us}, light_us {light_us}");
+        assert!((1.0..1.001).contains(&compute_congestion_factor(0.0)) && compute_congestion_factor(1.2) < 3.0);
     }
 }

@@ -30,16 +30,35 @@ const MIN_HOLD_ROUND_COUNT: u32 = 60;
 const MAX_HOLD_ROUND_COUNT: u32 = 3_840;
 const RELAPSE_FACTOR: u32 = 4;
 /// The share of each round in a node's sustained ratio. That falls slowly, because the delay may end only with the node's work.
-const RISING_SMOOTHING: f64 = 0.1;
+const RISING_SMOOTHING: f64 = 0.25;
 const FALLING_SMOOTHING: f64 = 0.02;
 /// A round counts as at most this ratio, so that a few seconds do not outweigh a minute.
 const MAX_SUSTAINED_RATIO: f64 = 6.0;
+/// The share of each sample with a normal delay in the average of those.
+const NORMAL_SMOOTHING: f64 = 0.2;
+/// A node has slowed down if its turns take this many times as long as they did with a normal delay, and their rate has grown by less.
+const SLOWDOWN_RATIO: f64 = 1.25;
 
 #[derive(Clone, Copy, Default)]
 struct Sample {
     delay_us: f64,
     turns_per_s: f64,
     busy_us_per_s: f64,
+    /// The part of `busy_us_per_s` that is due to the busiest shard.
+    max_shard_busy_us_per_s: f64,
+}
+
+impl Sample {
+    fn move_towards(&mut self, sample: Self) {
+        self.turns_per_s += NORMAL_SMOOTHING * (sample.turns_per_s - self.turns_per_s);
+        self.busy_us_per_s += NORMAL_SMOOTHING * (sample.busy_us_per_s - self.busy_us_per_s);
+    }
+
+    /// Returns whether the node takes longer for no more turns than in `earlier`.
+    fn is_slower_than(self, earlier: Self) -> bool {
+        self.turns_per_s < SLOWDOWN_RATIO * earlier.turns_per_s
+            && self.busy_us_per_s * earlier.turns_per_s > SLOWDOWN_RATIO * earlier.busy_us_per_s * self.turns_per_s
+    }
 }
 
 #[derive(Default)]
@@ -52,7 +71,11 @@ struct NodeHistory {
     severity: f64,
     /// The smoothed result of [`Self::compute_ratio`], less 1.
     sustained_excess: f64,
-    /// How many of the next rounds still have a sample of a hot worker in `delay_ratios`.
+    /// The average of its recent samples with a normal delay.
+    normal_sample: Sample,
+    /// Whether a sample since the last of those was slower. Its delay is then due to its machine, whatever its load.
+    has_slowed_down: bool,
+    /// How many of the next rounds still have a sample with a hot shard in `delay_ratios`.
     hot_round_count: usize,
     /// The rounds since a marked node last had its symptom. They continue after the mark has ended.
     recovered_round_count: u32,
@@ -88,6 +111,7 @@ impl SlowNodes {
             for load in loads {
                 sample.turns_per_s += load.turns_per_s as f64;
                 sample.busy_us_per_s += load.busy_us_per_s as f64;
+                sample.max_shard_busy_us_per_s = sample.max_shard_busy_us_per_s.max(load.busy_us_per_s as f64);
             }
         }
     }
@@ -149,16 +173,22 @@ impl SlowNodes {
         let median_turns_per_s = get_median(leaders.clone().map(|sample| sample.turns_per_s));
         let max_busy_us_per_s = HOT_LOAD_RATIO * get_median(leaders.map(|sample| sample.busy_us_per_s));
         let is_busy = median_turns_per_s >= MIN_TURNS_PER_S;
-        // A node that is late because it has more work would only pass that on to another.
-        let compute_ratio =
-            |sample: Sample| sample.delay_us / reference_delay_us / (sample.turns_per_s / median_turns_per_s).max(1.0);
         for history in self.histories.values_mut() {
             let sample = history.sample.take();
             if is_busy {
-                history.delay_ratios.push_front(sample.map_or(0.0, compute_ratio));
+                let current = sample.unwrap_or_default();
+                if current.delay_us > RECOVERED_DELAY_RATIO * reference_delay_us {
+                    history.has_slowed_down |= current.is_slower_than(history.normal_sample);
+                } else if sample.is_some() {
+                    history.normal_sample.move_towards(current);
+                    history.has_slowed_down = false;
+                }
+                // A node that is late because it has more work would only pass that on to another.
+                let load_ratio = if history.has_slowed_down { 1.0 } else { current.turns_per_s / median_turns_per_s };
+                history.delay_ratios.push_front(current.delay_us / reference_delay_us / load_ratio.max(1.0));
                 history.delay_ratios.truncate(SAMPLE_COUNT);
-                // The delay of a hot worker may be due to its shards, and not to its machine.
-                let is_hot = sample.is_some_and(|sample| sample.busy_us_per_s > max_busy_us_per_s);
+                // The delay beside a hot shard may be due to that shard, and not to the machine.
+                let is_hot = current.max_shard_busy_us_per_s > max_busy_us_per_s && !history.has_slowed_down;
                 history.hot_round_count = if is_hot { SAMPLE_COUNT } else { history.hot_round_count.saturating_sub(1) };
                 if sample.is_some() && history.hot_round_count == 0 {
                     history.update_sustained_ratio();

@@ -16,6 +16,8 @@ const MAX_COPY_LOAD_RATIO: f64 = 0.7;
 /// The rounds for which a shard must lack a successor before its followers change their order, and before it is copied.
 const MIN_REORDER_ROUND_COUNT: u32 = 10;
 const MIN_COPY_ROUND_COUNT: u32 = 20;
+/// Replaces both if its leader is starved. No follower has had room for it in that time.
+const MIN_STARVED_ROUND_COUNT: u32 = 3;
 /// The shards for which a round compares all workers. It bounds the round's duration.
 const MAX_SEARCH_COUNT: usize = 16;
 /// No copy starts while one is in progress for every this many workers.
@@ -40,8 +42,9 @@ impl Balancer<'_> {
         for shard in shards.filter(|&shard| self.lacks_successor(shard)) {
             let round_count = previous_counts.get(&shard).map_or(1, |count| count + 1);
             round_counts.insert(shard, round_count);
-            due_shards
-                .extend((round_count >= MIN_REORDER_ROUND_COUNT).then(|| (self.get_successor_load(shard), shard)));
+            let min_round_count =
+                if self.has_starved_leader(shard) { MIN_STARVED_ROUND_COUNT } else { MIN_REORDER_ROUND_COUNT };
+            due_shards.extend((round_count >= min_round_count).then(|| (self.get_successor_load(shard), shard)));
         }
         due_shards.sort_by(|left, right| right.0.total_cmp(&left.0));
 
@@ -50,7 +53,7 @@ impl Balancer<'_> {
         let mut search_count = 0;
         for (_, shard) in due_shards {
             let (index, replicas) = (shard.0 as usize, &self.map.placements[shard.0 as usize].replicas);
-            let can_copy = round_counts[&shard] >= MIN_COPY_ROUND_COUNT
+            let can_copy = (round_counts[&shard] >= MIN_COPY_ROUND_COUNT || self.has_starved_leader(shard))
                 && (free_copy_count > 0 && self.budgets.permits_move(shard))
                 && (self.budgets.permits_copy() || self.is_heavy_on_all_replicas(shard))
                 && replicas.iter().all(|&replica| self.is_idle(replica));
@@ -92,12 +95,17 @@ impl Balancer<'_> {
         self.map.placements[shard.0 as usize].replicas.iter().all(|&id| self.get_weight(shard, id) > self.mean_load)
     }
 
+    fn has_starved_leader(&self, shard: ShardId) -> bool {
+        let leader = self.map.placements[shard.0 as usize].replicas[0];
+        self.costs.is_slow(leader) && self.needs_urgent_relief(leader)
+    }
+
     fn lacks_successor(&self, shard: ShardId) -> bool {
         let (condition, threshold) = (&self.conditions[shard.0 as usize], self.get_overload_threshold());
         // Unlike a zone, a lost machine is replaced within a minute, so only an overloaded leader needs a successor then.
         let needs_successor = self.occupancy.topology.enforces_zones()
             || self.loads[&self.map.placements[shard.0 as usize].replicas[0]] > threshold;
-        (self.is_busy(shard) && condition.is_settled && !condition.is_cold)
+        (self.is_busy(shard) && condition.is_settled && (!condition.is_cold || self.has_starved_leader(shard)))
             && (self.has_excess_slow_replica(shard) || needs_successor && self.get_successor_load(shard) > threshold)
     }
 

@@ -265,3 +265,54 @@ fn hot_shard_keeps_no_slow_follower() {
     fleet.run_seconds(60);
     assert!(!fleet.list_replica_nodes(shard).contains(&slow_node));
 }
+
+/// Returns 200 equal machines, of which one leads only the returned hot shard.
+fn create_fleet_with_hot_shard() -> (Fleet, ShardId) {
+    let (mut fleet, shard) = (Fleet::create_uniform(0), ShardId(7));
+    fleet.cluster.copy_duration_s = 2;
+    fleet.mean_loads.insert(shard, 44_000.0);
+    fleet.run_seconds(60);
+    (fleet, shard)
+}
+
+#[test]
+fn hot_shard_leaves_a_machine_that_becomes_starved() {
+    let (mut fleet, shard) = create_fleet_with_hot_shard();
+    let leader = fleet.list_replica_nodes(shard)[0];
+    fleet.starved_nodes.insert(leader, 5.0);
+    fleet.costs.insert(leader, 1.6);
+    fleet.run_seconds(10);
+    assert_eq!(fleet.count_led_shards(leader), 0);
+}
+
+#[test]
+fn hot_shard_with_three_starved_replicas_gets_a_new_leader_at_once() {
+    let (mut fleet, shard) = create_fleet_with_hot_shard();
+    let nodes = fleet.list_replica_nodes(shard);
+    fleet.starved_nodes.extend(nodes.iter().map(|&node| (node, 6.0)));
+    fleet.costs.extend(nodes.iter().map(|&node| (node, 1.6)));
+    fleet.run_seconds(18);
+    assert!(!nodes.contains(&fleet.list_replica_nodes(shard)[0]));
+}
+
+/// Each shard then has one other replica. No single move fits its worker, and neither does a pair.
+#[test]
+fn chain_of_moves_relieves_a_saturated_worker_in_an_outage() {
+    let mut fleet = Fleet::create_uniform(0);
+    fleet.run_seconds(20);
+    let (lost_nodes, node) = (fleet.get_zone_nodes("b"), NodeId(100));
+    fleet.cluster.silent_nodes = lost_nodes.clone();
+    let list_partners = |node: NodeId| {
+        let shards = fleet.mean_loads.keys().map(|&shard| fleet.list_replica_nodes(shard));
+        let partners = shards.filter(|nodes| nodes.contains(&node)).flatten();
+        BTreeSet::from_iter(partners.filter(|partner| *partner != node && !lost_nodes.contains(partner)))
+    };
+    let near_nodes = list_partners(node).into_iter().flat_map(|id| list_partners(id).into_iter().chain([id]));
+    let near_nodes = Vec::from_iter(near_nodes);
+    fleet.costs.extend(near_nodes.into_iter().map(|id| (id, 1.35)));
+    fleet.costs.insert(node, 2.0);
+    assert_eq!(fleet.count_saturated_nodes(&lost_nodes), 1);
+    fleet.run_seconds(40);
+    let max_utilization = fleet.compute_utilizations(&lost_nodes).into_values().fold(0.0, f64::max);
+    assert!(max_utilization < 0.8, "max_utilization {max_utilization}");
+}

@@ -175,7 +175,7 @@ impl Worker {
         waiting_shards.retain(|shard| *shard != ShardId::CONTROL && !self.led_shards.contains_key(shard));
         waiting_shards.extend(self.deferred_leaderships.keys().filter(|&&shard| self.is_uninitialized(shard)));
         waiting_shards.extend(self.restoring_shards.keys());
-        let loads = self.led_shards.iter().map(|(&shard, led_shard)| (shard, led_shard.load.clone()));
+        let loads = self.led_shards.iter().map(|(&shard, led_shard)| (shard, self.compute_reported_load(led_shard)));
         // The founding worker runs a controller before the control group exists, and must not report it as formed.
         let leads_control_group = self.control_leader.is_some() && self.router.map().is_formed();
         let control_group = leads_control_group.then_some((ShardId::CONTROL, Default::default()));

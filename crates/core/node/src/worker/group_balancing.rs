@@ -1,8 +1,10 @@
 //! Moves kernels between the [groups](super::kernel_groups) of a worker, so that their jobs take equally long.
 
+use kenvat_control::{ShardLoad, compute_congestion_factor};
 use kenvat_protocol::ShardId;
 
 use super::Worker;
+use super::leadership::LedShard;
 
 /// A group whose jobs take less of each second delays nothing, and its measurements are mostly noise.
 const MIN_BUSY_US_PER_S: u64 = 50_000;
@@ -23,6 +25,18 @@ fn choose_move(shards: &[(ShardId, usize, u64)], group_count: usize) -> Option<(
 }
 
 impl Worker {
+    /// Returns the load of `led_shard` by which the control leader compares workers.
+    pub(super) fn compute_reported_load(&self, led_shard: &LedShard) -> ShardLoad {
+        let group_shards = self.led_shards.values().filter(|other| other.group_index == led_shard.group_index);
+        let mut load = led_shard.load.clone();
+        if self.router.uses_grid() {
+            let group_busy_us: u64 = group_shards.map(|other| other.load.busy_us_per_s).sum();
+            load.busy_us_per_s =
+                (load.busy_us_per_s as f64 * compute_congestion_factor(group_busy_us as f64 / 1e6)) as u64;
+        }
+        load
+    }
+
     /// Call it when the loads have been sampled.
     pub(super) fn plan_kernel_move(&mut self) {
         let shards = self.led_shards.iter().map(|(&shard, led)| (shard, led.group_index, led.load.busy_us_per_s));
