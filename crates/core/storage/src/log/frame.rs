@@ -82,7 +82,7 @@ impl FrameWriter {
         let name = FileName::Segment(frame.segment);
         let file = match &mut self.file {
             Some(file) if file.name == name => file,
-            slot => slot.insert(disk.open_file(name, Caching::Direct)?),
+            slot => slot.insert(open_segment(disk, name, frame.start_block)?),
         };
         let mut header = BlockHeader {
             segment: frame.segment,
@@ -105,6 +105,17 @@ impl FrameWriter {
             return Ok(());
         }
         file.sync_data()
+    }
+}
+
+/// A prepared segment holds nothing yet, so one whose file is lost is created again.
+fn open_segment(disk: &Disk, name: FileName, start_block: u32) -> Result<DiskFile, StorageError> {
+    match disk.open_file(name, Caching::Direct) {
+        Err(StorageError::Damaged { .. }) if start_block == 0 => {
+            let file = disk.create_file(name, Caching::Direct)?;
+            disk.sync_directory().map(|()| file)
+        }
+        result => result,
     }
 }
 

@@ -27,6 +27,9 @@ impl Storage {
     }
 
     fn handle_success(&mut self, task: Task, output: TaskOutput) {
+        if let Task::Merge(_, merge) = &task {
+            self.merge_pacer.record_step(merge.step_bytes);
+        }
         match (task, output) {
             (Task::WriteFrame(writer, frame), _) => self.handle_frame_durable(writer, &frame),
             (Task::PrepareSegment(preparation), _) => self.log.handle_segment_prepared(&preparation),
@@ -111,13 +114,16 @@ impl Storage {
         }
         self.discard_tables(tables.is_empty().then_some(flush.table_number));
         self.counters.flush_count += 1;
-        self.counters.flushed_bytes += sum_table_bytes(&tables);
+        let table_bytes = sum_table_bytes(&tables);
+        self.counters.flushed_bytes += table_bytes;
         let (replica, log) = self.open_replica(owner.shard);
-        replica.store.last_flush_bytes = sum_table_bytes(&tables);
+        replica.store.last_flush_bytes = table_bytes;
         replica.store.tables.extend(tables);
         replica.flushed = position;
         replica.save_manifest(log, owner.shard);
-        self.memtable_bytes -= replica.store.memtable.remove_batches(flush.batches.len());
+        let batch_bytes = replica.store.memtable.remove_batches(flush.batches.len());
+        self.memtable_bytes -= batch_bytes;
+        self.merge_pacer.record_flush(batch_bytes, table_bytes, self.get_max_table_count(), &self.options);
     }
 
     fn commit_merge(&mut self, owner: Owner, merge: &Merge, tables: Vec<Arc<Table>>) {

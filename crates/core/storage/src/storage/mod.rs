@@ -6,6 +6,7 @@ mod disk_ids;
 mod disk_space;
 mod health;
 mod kept_files;
+mod merge_pacer;
 mod prefetch;
 mod recovery;
 mod replica_storage;
@@ -30,6 +31,7 @@ use kenvat_protocol::state::{ScanVisitor, StateError, StateKey, StateReader};
 use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{HashMap, ShardId, Timestamp};
 use kept_files::KeptFiles;
+use merge_pacer::MergePacer;
 use scrub::Scrubber;
 use table_files::TableFiles;
 pub use view::ReplicaView;
@@ -70,6 +72,7 @@ pub struct Storage {
     installs: BTreeMap<ShardId, (Owner, Install)>,
     /// Merges between two steps. Each is much smaller than the one before it, and the last runs first.
     merges: Vec<(Owner, Merge)>,
+    merge_pacer: MergePacer,
     table_files: TableFiles,
     kept_files: KeptFiles,
     disk_ids: DiskIds,
@@ -142,6 +145,7 @@ impl Storage {
             pinned_log_bytes: 0,
             installs: BTreeMap::new(),
             merges: Vec::new(),
+            merge_pacer: MergePacer::default(),
             table_files: TableFiles::default(),
             kept_files: recovered.kept_files,
             disk_ids: recovered.disk_ids,
@@ -164,6 +168,7 @@ impl Storage {
         self.now = now;
         self.log.handle_tick(now);
         self.health.get_mut().handle_tick(now);
+        self.merge_pacer.handle_tick(&self.options);
         self.scrubber.is_step_due = true;
         self.is_planning_due = true;
         self.counters.backpressure_tick_count += u64::from(self.is_backlogged());

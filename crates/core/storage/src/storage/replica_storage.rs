@@ -130,6 +130,7 @@ impl ReplicaStorage for Storage {
         let added_bytes = replica.store.memtable.push_batch(batch);
         let is_replica_full = replica.store.memtable.size_bytes() >= replica_limit_bytes;
         self.memtable_bytes += added_bytes;
+        self.is_planning_due |= self.merge_pacer.record_batch(added_bytes, &self.options);
         self.is_planning_due |= is_replica_full || self.memtable_bytes > self.options.total_memtable_bytes;
     }
 

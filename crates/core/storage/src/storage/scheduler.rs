@@ -74,8 +74,11 @@ impl Storage {
 
     /// Reads slow down with the number of tables, so past a limit flushes wait for merges.
     fn is_merge_urgent(&self) -> bool {
-        let max_table_count = 4 * self.options.merge_fan_in;
-        self.iter_healthy_replicas().any(|(_, replica)| replica.store.tables.len() > max_table_count)
+        self.get_max_table_count() > 4 * self.options.merge_fan_in
+    }
+
+    pub(super) fn get_max_table_count(&self) -> usize {
+        self.iter_healthy_replicas().map(|(_, replica)| replica.store.tables.len()).max().unwrap_or(0)
     }
 
     fn plan_background_task(&mut self) -> Option<Task> {
@@ -138,8 +141,21 @@ impl Storage {
         Some(Task::Flush(owner, position, Flush { table_number, batches, older_tables }))
     }
 
-    /// Starts the smallest merge that is due if it is much smaller than the current one, or else continues that one.
+    /// Merges are not paced if flushes wait for them, or the disk needs the space that they free.
     fn plan_merge(&mut self) -> Option<Task> {
+        let is_paced = !self.is_merge_urgent() && !self.table_files.reclamation.is_disk_nearly_full;
+        let step_bytes =
+            if is_paced { self.merge_pacer.poll_step_bytes(&self.options)? } else { self.options.job_step_bytes };
+        let Some((owner, mut merge)) = self.take_next_merge() else {
+            self.merge_pacer.discard_excess_credit(&self.options);
+            return None;
+        };
+        merge.step_bytes = step_bytes;
+        Some(Task::Merge(owner, merge))
+    }
+
+    /// Starts the smallest merge that is due if it is much smaller than the current one, or else continues that one.
+    fn take_next_merge(&mut self) -> Option<(Owner, Merge)> {
         let max_bytes = match self.merges.last() {
             Some(_) if self.merges.len() == MAX_STARTED_MERGE_COUNT => 0,
             Some((_, merge)) => sum_table_bytes(&merge.inputs) / MERGE_PREEMPTION_RATIO,
@@ -162,13 +178,13 @@ impl Storage {
                 .filter(move |&(_, _, start)| sum_table_bytes(&tables[start..]) < max_bytes)
         });
         let Some((_, owner, start)) = candidates.min_by_key(|candidate| candidate.0) else {
-            return self.merges.pop().map(|(owner, merge)| Task::Merge(owner, merge));
+            return self.merges.pop();
         };
         self.open_replica(owner.shard).0.store.merge_request.take_if(|request| request.start >= start);
         // The oldest input is usually the largest, and the others mostly overwrite its keys.
         let number = self.allocate_table_number(self.replicas[&owner.shard].store.tables[start].size_bytes());
         let tables = &self.replicas[&owner.shard].store.tables;
-        Some(Task::Merge(owner, Merge::new(number, tables, start, self.options.job_step_bytes)))
+        Some((owner, Merge::new(number, tables, start, self.options.job_step_bytes)))
     }
 
     /// Returns the number of `tables` through the newest input of a started merge.

@@ -56,7 +56,8 @@ pub struct Merge {
     pub inputs: Vec<Arc<Table>>,
     /// The tables before the inputs. A deletion is dropped unless one of them may have its key.
     older_tables: Vec<Arc<Table>>,
-    step_bytes: usize,
+    /// How much input the next step may merge, and afterwards how much it has merged.
+    pub step_bytes: usize,
     merger: Option<RunMerger<'static>>,
     writer: TableWriter,
 }
@@ -85,6 +86,7 @@ impl Merge {
                 }
             })?;
             if visited.is_none() {
+                self.step_bytes = input_bytes;
                 return Ok(Some(self.writer.finish_table(disk)?.into_iter().collect()));
             }
         }

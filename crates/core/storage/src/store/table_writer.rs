@@ -14,6 +14,8 @@ use crate::{Caching, StorageError};
 const TARGET_BLOCK_BYTES: usize = 4096;
 /// A log write that reaches the disk behind a table's waits for at most this much.
 const WRITE_BYTES: usize = 256 << 10;
+/// A table that is written in steps is synced after this much, so that dirty pages never pile up in front of a commit.
+const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
 /// A recycled file is truncated if it is more than this many times as large as its table.
 pub const MAX_FILE_SIZE_RATIO: u64 = 2;
 
@@ -78,11 +80,14 @@ impl TableWriter {
         self.block_start = self.buffer.len();
     }
 
-    /// Writes the buffered blocks. It syncs them too, so that dirty pages never pile up in front of a commit.
+    /// Writes the buffered blocks.
     pub fn write_blocks(&mut self, disk: &Disk) -> Result<(), StorageError> {
         self.close_block();
-        self.write_buffer(disk)?.sync_data()?;
-        self.written_bytes += self.buffer.len() as u64;
+        let (file, end_offset) = (self.write_buffer(disk)?, self.written_bytes + self.buffer.len() as u64);
+        if end_offset / SYNC_INTERVAL_BYTES > self.written_bytes / SYNC_INTERVAL_BYTES {
+            file.sync_data()?;
+        }
+        self.written_bytes = end_offset;
         self.buffer.clear();
         self.block_start = 0;
         Ok(())

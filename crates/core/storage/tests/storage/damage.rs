@@ -238,3 +238,13 @@ fn writes_nothing_after_a_failed_sync() {
     harness.run_ticks(20);
     assert_eq!(harness.storage.get_durable_sequence(), expected_sequence);
 }
+
+#[test]
+fn log_continues_in_a_new_file_if_the_prepared_one_is_lost() {
+    let mut harness = Harness::new(0);
+    harness.commit_puts(SHARD, 0..1);
+    kenvat_storage::FileSystem::remove_file(&harness.file_system, "0000000002.segment").unwrap();
+    harness.commit_puts(SHARD, 1..12);
+    harness.restart_after_power_loss();
+    assert_eq!(harness.read_state(SHARD).unwrap().len(), 12);
+}

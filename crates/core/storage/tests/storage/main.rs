@@ -7,5 +7,6 @@ mod harness;
 mod kept_files;
 mod limits;
 mod model;
+mod pacing;
 mod reclamation;
 mod salvage;
