@@ -63,6 +63,20 @@ between the two measurements may account for the rest, and were not bisected.
 Reusing the flush's groups of deleted keys then lowered the background CPU of `examples/swap_load` from 9.7, 10.7 and 9.9 µs
 per swap to 9.1, 8.7 and 9.4, in alternating runs.
 
+## Pacing the merges
+
+Replicas with equal load reach their eighth table at the same time, and a set-up leaves most of them with a full merge due. Merges ran at full speed, in steps of 4 MiB with a sync each.
+
+| Option | Why not, or result |
+|---|---|
+| A fixed rate | Not built. It is too slow for a bulk load, or too fast for swaps. |
+| A rate that pays the due merges within a fixed time | Not built. It is highest right after a set-up, when nothing is urgent. |
+| A share of the disk's time | Not built. Storage has no clock finer than its tick, and cannot see other processes on the disk. |
+| A multiple of what flushes write, which grows with the number of tables | Chosen. Merges must write about that much anyway. The credit accrues with each applied batch, so steps of 256 KiB follow the commits evenly. |
+| Truncated segments are kept for 60 s, so that a lower rate neither removes nor later zeroes any | Built and dropped. It ended the removals, but both runs with it had longer periods of slow syncs than those without. |
+
+At `--scale 0.35 --rate 66500` on a quiet 32-core virtual machine, merges wrote 0 to 200 MB in each of the 22 s after the warm-up without pacing, and 20 to 110 MB with it (one run each, the second with the kept segments).
+
 ## Wrong guesses
 
 The flat profile suggested that throughput was bound by cache misses. An earlier diagnostic without merges or without removals

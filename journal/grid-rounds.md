@@ -119,10 +119,39 @@ The emulation had shown no gain from fewer batches, but 200 real machines were s
 
 The last row is the default: it leaves the most idle time, and needs no further constant. The higher load rejected 2,954 swaps in all.
 
+## One batch per round
+
+At 604,000 swaps/s a swap's p50 was 7.2 rounds, against about 4.3 if nothing is late. A shard had one batch in flight, so it started a second one when the first had committed. That one committed after the rows' burst, and
+its messages left no earlier than those of the next round's batch. It still took its packets and syncs, and blocked the next batch if it was slow.
+
+100 two-core machines at scale 0.1, without an execution profile. Switches changed every 6 s. Run 1 offered 300,000 swaps/s and run 2 240,000. A p50 is that of the median second of one phase. The other columns are of the median machine in run 1, or
+in run 2 (¹). **The machines' speed drifted by a third within each run, so only consecutive phases compare.** The rows are in the order of run 1.
+
+| Variant | Round; commit, ms | Batches; frames per round | Late commits; rows; columns, % | Run 1: p50, ms | Run 2 | Kept |
+|---|---|---|---|---|---|---|
+| Unchanged | 12.6; 5.0 | 3.4; 27.5 | 57; 17; 34 | 102, 90 | 114, 132, 92 | |
+| One batch per shard and round, and both followers get it at once | 12.4; 5.1 | 2.0; 27.2 | 31; 12; 36 | 94, 84 | 109, 100 | Yes |
+| That, and the rows leave when the batches have committed, as in the next two rows | 13.3; 5.8 | 2.0; 26.9 | 32; 13; 39 | 92, 83 | 108, 124 | No |
+| A late commit gets a second burst along the rows | 14.8; 6.1 | 2.0; 27.5 | 30; 19; 40 | 108, 82 | | No |
+| A slack of 1.1 instead of 1.4 | 13.0; 6.7 | 2.0; 26.8 | 45; 20; 47 | 139, 117 | | No |
+| The second row, with further batches as before | 14.6; 5.2 | 3.8; 32.7 | 54; 14; 34 | 127, 111 | | No |
+| The third, but the slower follower's append waits for the rows, as before | 13.7; 5.6 | 2.0; 25.5 | 29; 12; 30 | 111, 98 | | No |
+| The third, and the worker has the shortest time slice | 13.4; 5.6 | 2.0; 27.1 | 27; 10; 35 | 113, 93 | | No |
+| The second, with a slack of 1.75¹ | 16.5; 5.6 | 2.0; 27.0 | 22; 9; 34 | | 120, 97 | No |
+| The third, with a slack of 1.75¹ | 17.2; 6.0 | 2.0; 27.2 | 20; 8; 33 | | 107, 113 | No |
+
+In all four changes from the first row to the second or third, the p50 fell by 4 to 8%. No variant changed the p99 by more than its noise, which was 200 to 900 ms from second to second. All variants also sent clients' frames only with the
+steps of a round. That was left out, because a response that misses the step then waits longer than before; the kept variant was not run without it.
+
+A sixth more frames cost a fifth of the p50, and a shorter slack made the delays grow until the round was as long as before. So the machines' time for packets still sets the round.
+
+**Direct links for the busiest pairs were not built.** The busiest agent has 3% of the swaps, and its partners are on all workers, so no pair has more than about a thousandth of the messages. Links to that agent would give its machine, which is already the slowest, 200 frames per
+round instead of 27. [An earlier trial](grid-routing.md#relays-for-hot-destinations-only) doubled the median.
+
 ## Not solved
 
-A swap still takes about nine rounds instead of six, because each of its two sides crosses ten links, and any late frame costs a round. A saturated worker is also a relay, and delays
-the records that pass through it.
+A swap still takes six to seven rounds instead of four. At each of its three stages, a third of the commits, an eighth of the rows' frames and up to a third of the columns' are late, and each costs a round. Longer rounds are late less often, and
+no faster. The tail is a few leaders: one with 72,000 turns/s committed in 23 ms and 0.7 times per round, because its input and the output of its commits both wait for a slice of turns to end. Slices that end before the rows' burst were not tried.
 
 1,000 one-core machines were not run. A worker has 62 links there, so a round lasts 14 to 56 ms. A burst of 31 frames takes about 4 ms of the core, which suggests rounds near 20 ms and a
 p99 near 300 ms. Even the longest round keeps a channel's acknowledgment, two rounds and a tick of 50 ms, within its probe timeout of 200 ms, though not if a frame is late.

@@ -16,7 +16,7 @@ use crate::disk::DiskMonitor;
 use crate::fencing::{Fencing, FencingRecord};
 use crate::message::{GroupMessage, LeaderEligibility, Message};
 use crate::peers::Peers;
-use crate::{Event, ReplicationOptions, Urgency};
+use crate::{Event, ReplicationOptions};
 
 const PREFETCH_POLL_INTERVAL_US: u64 = 2_000;
 
@@ -42,7 +42,7 @@ pub struct WorkerState {
     pub download_queue: VecDeque<ShardId>,
     /// At most one hand-over to a preferred replica starts per tick.
     pub has_started_handover: bool,
-    pub outbox: Vec<(WorkerId, Message, Urgency)>,
+    pub outbox: Vec<(WorkerId, Message)>,
     pub events: VecDeque<Event>,
     pub counters: Counters,
 }
@@ -88,11 +88,7 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     pub fn send_message(&mut self, to: WorkerId, message: GroupMessage) {
-        self.send_with_urgency(to, message, Urgency::Immediate);
-    }
-
-    pub fn send_with_urgency(&mut self, to: WorkerId, message: GroupMessage, urgency: Urgency) {
-        self.worker.outbox.push((to, Message::Group(self.shard, message), urgency));
+        self.worker.outbox.push((to, Message::Group(self.shard, message)));
     }
 
     pub fn emit_event(&mut self, event: Event) {

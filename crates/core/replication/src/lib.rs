@@ -35,14 +35,7 @@ pub use summary::{LogSummary, read_log_summary};
 /// Carries messages to other workers. A message may be lost, duplicated or reordered.
 pub trait Transport {
     /// Sends the concatenation of `parts` as one message.
-    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]], urgency: Urgency);
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Urgency {
-    Immediate,
-    /// No commit waits for the message, so it may wait some milliseconds to share a packet with others.
-    Deferrable,
+    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]]);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

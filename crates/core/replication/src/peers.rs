@@ -6,7 +6,6 @@ use std::time::Duration;
 use kenvat_protocol::replica_storage::DiskId;
 use kenvat_protocol::{NodeId, Timestamp, WorkerId};
 
-use crate::Urgency;
 use crate::fencing::Fencing;
 use crate::message::{Heartbeat, LeaderEligibility, Message};
 
@@ -210,11 +209,11 @@ impl Peers {
         eligibility: LeaderEligibility,
         fencing: &Fencing,
         disk: DiskId,
-        outbox: &mut Vec<(WorkerId, Message, Urgency)>,
+        outbox: &mut Vec<(WorkerId, Message)>,
     ) {
         self.is_heartbeat_due = false;
         for &id in self.peers.keys().filter(|&&id| !self.is_lost(id)) {
-            outbox.push((id, self.create_heartbeat(id, eligibility, fencing, disk), Urgency::Immediate));
+            outbox.push((id, self.create_heartbeat(id, eligibility, fencing, disk)));
         }
     }
 

@@ -17,7 +17,7 @@ use crate::fencing::{Epoch, FencingError, FencingRecord, MAX_PAUSE};
 use crate::leader::Leader;
 use crate::message::{GroupMessage, LeaderEligibility, Message};
 use crate::replica::Replica;
-use crate::{Event, ReplicationOptions, Transport, Urgency};
+use crate::{Event, ReplicationOptions, Transport};
 
 /// All Raft groups of one worker.
 ///
@@ -190,7 +190,7 @@ impl Replicator {
     pub fn report_fork(&mut self, shard: ShardId, peer: WorkerId, storage: &dyn ReplicaStorage) {
         let fork = GroupMessage::Fork { last: LogPosition::default(), map_disk: Some(storage.get_disk_id()) };
         let message = Message::Group(shard, fork);
-        self.worker.outbox.push((peer, message, Urgency::Immediate));
+        self.worker.outbox.push((peer, message));
     }
 
     /// Fences `node` and stops waiting for it. It must have stopped for good. Repeat the call after every start.
@@ -217,7 +217,7 @@ impl Replicator {
                     {
                         let WorkerState { peers, eligibility, fencing, outbox, .. } = &mut self.worker;
                         let heartbeat = peers.create_heartbeat(from, *eligibility, fencing, storage.get_disk_id());
-                        outbox.push((from, heartbeat, Urgency::Immediate));
+                        outbox.push((from, heartbeat));
                     }
                     Message::Group(shard, message) if !self.worker.fencing.is_fenced() => {
                         self.run_replica(shard, now, storage, |replica, context| {
@@ -453,16 +453,16 @@ impl Replicator {
     fn send_messages(&mut self, now: Timestamp, transport: &mut dyn Transport) {
         let WorkerState { outbox, fencing, peers, counters, .. } = &mut self.worker;
         if fencing.is_fenced() {
-            outbox.retain(|(_, message, _)| !matches!(message, Message::Group(..)));
+            outbox.retain(|(_, message)| !matches!(message, Message::Group(..)));
         }
         // A replacement must meet its rival before it finishes a rejoin, so these come first.
-        let notices = fencing.drain_messages().map(|(to, message)| (to, Message::Fencing(message), Urgency::Immediate));
+        let notices = fencing.drain_messages().map(|(to, message)| (to, Message::Fencing(message)));
         outbox.splice(..0, notices);
-        for (to, message, urgency) in outbox.drain(..).filter(|(to, ..)| !peers.is_lost(*to)) {
+        for (to, message) in outbox.drain(..).filter(|(to, _)| !peers.is_lost(*to)) {
             let parts = message.encode(fencing.create_stamp(to, now), &mut self.header_buffer);
             counters.sent_messages += 1;
             counters.sent_bytes += parts.iter().map(|part| part.len() as u64).sum::<u64>();
-            transport.send_message(to, &parts, urgency);
+            transport.send_message(to, &parts);
         }
     }
 

@@ -39,14 +39,24 @@ pub(crate) struct FramePacer {
     burst_times: [Option<Timestamp>; 2],
     /// When most of the columns' frames have arrived, or `None` from then until the rows' burst.
     proposal_time: Option<Timestamp>,
+    /// The last `proposal_time` that has passed.
+    last_proposal_time: Timestamp,
     /// A round after a frame last had to wait.
     loaded_until: Timestamp,
 }
 
 impl FramePacer {
     pub fn new(options: RoutingOptions) -> Self {
-        let (round_clock, next_frame_at, burst_times, proposal_time, loaded_until) = Default::default();
-        Self { round_clock, options, grid_link_count: 0, next_frame_at, burst_times, proposal_time, loaded_until }
+        Self {
+            round_clock: RoundClock::default(),
+            options,
+            grid_link_count: 0,
+            next_frame_at: Timestamp::ZERO,
+            burst_times: [None; 2],
+            proposal_time: None,
+            last_proposal_time: Timestamp::ZERO,
+            loaded_until: Timestamp::ZERO,
+        }
     }
 
     /// `link_count` is `None` without a grid.
@@ -77,7 +87,7 @@ impl FramePacer {
             let round = self.round_clock.get_round(row_time);
             self.proposal_time = Some(round.end + round.hop_time);
         }
-        self.proposal_time.take_if(|time| *time <= now);
+        self.last_proposal_time = self.proposal_time.take_if(|time| *time <= now).unwrap_or(self.last_proposal_time);
     }
 
     /// Returns whether a frame in `direction` may leave. A burst takes from the budget, but does not depend on it.
@@ -110,10 +120,11 @@ impl FramePacer {
         times.flatten().min().filter(|_| self.is_on_grid() && now < self.loaded_until)
     }
 
-    /// Returns how many batches a shard may have in flight, if that is fewer than usual. Each takes several packets, and one
-    /// that starts after the rows' burst would only delay the batch with the columns' messages.
-    pub fn get_batch_limit(&self, now: Timestamp) -> Option<usize> {
-        self.get_next_step(now).map(|_| usize::from(self.proposal_time.is_none()))
+    /// Returns the time from which a shard may start its one batch of this round, if frames follow the rounds. A second one
+    /// would commit after the rows' burst, so its packets and syncs would only delay other shards.
+    pub fn get_last_proposal_time(&self, now: Timestamp) -> Option<Timestamp> {
+        self.get_next_step(now)
+            .map(|_| self.proposal_time.filter(|&time| time <= now).unwrap_or(self.last_proposal_time))
     }
 
     /// Returns when a frame that waits may leave, at the earliest.
@@ -155,20 +166,20 @@ mod tests {
     }
 
     #[test]
-    fn loaded_worker_holds_its_batches_from_the_rows_until_the_columns_have_arrived() {
+    fn loaded_worker_starts_its_batches_when_the_columns_have_arrived() {
         let mut pacer = create_pacer();
         (0..1_190_000).step_by(100).for_each(|time_us| _ = flush_frames(&mut pacer, Timestamp(time_us)));
-        for (time_us, expected_limit, expected_step_us) in [
-            (1_198_400, 1, 1_198_500),
-            (1_198_500, 0, 1_200_000),
-            (1_200_000, 0, 1_201_500),
-            (1_201_500, 1, 1_210_500),
+        for (time_us, expected_proposal_us, expected_step_us) in [
+            (1_198_400, 1_189_500, 1_198_500),
+            (1_198_500, 1_189_500, 1_200_000),
+            (1_200_000, 1_189_500, 1_201_500),
+            (1_201_500, 1_201_500, 1_210_500),
             // An iteration that spans both bursts must not make the batches wait for a further one.
-            (1_214_000, 1, 1_222_500),
+            (1_214_000, 1_213_500, 1_222_500),
         ] {
             let now = Timestamp(time_us);
             flush_frames(&mut pacer, now);
-            assert_eq!(pacer.get_batch_limit(now), Some(expected_limit), "time_us {time_us}");
+            assert_eq!(pacer.get_last_proposal_time(now), Some(Timestamp(expected_proposal_us)), "time_us {time_us}");
             assert_eq!(pacer.get_next_step(now), Some(Timestamp(expected_step_us)));
         }
     }
@@ -178,7 +189,7 @@ mod tests {
         let mut pacer = create_pacer();
         for now in (1..100).map(|index| Timestamp(index * 25_001)) {
             assert_eq!(flush_frames(&mut pacer, now), [3, 3]);
-            assert_eq!((pacer.get_next_step(now), pacer.get_batch_limit(now)), (None, None));
+            assert_eq!((pacer.get_next_step(now), pacer.get_last_proposal_time(now)), (None, None));
         }
     }
 }

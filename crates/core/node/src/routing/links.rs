@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kenvat_protocol::status::{Metric, Metrics};
 use kenvat_protocol::{HashMap, NodeId, Timestamp, WorkerId};
-use kenvat_replication::{Transport, Urgency};
+use kenvat_replication::Transport;
 
 use super::frame_delays::{FrameDelays, compute_queueing_delay};
 use super::frame_pacer::{Direction, FramePacer};
@@ -315,10 +315,9 @@ impl Links {
 }
 
 impl Transport for Links {
-    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]], urgency: Urgency) {
-        let is_urgent = urgency == Urgency::Immediate || !self.pacer.is_on_grid();
+    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]]) {
         if let Some(link) = self.reserve_record(to) {
-            link.is_urgent |= is_urgent;
+            link.is_urgent = true;
             frame::write_replication_record(&mut link.frame, parts);
         }
     }
@@ -382,7 +381,7 @@ mod tests {
             .for_each(|peer| links.send_link_message(peer, &LinkMessage::MapRequest));
         links.drain_urgent_frames(1, Timestamp::ZERO, &mut frame_count);
         assert_eq!(frame_count, 0);
-        links.send_message(PEER, &[b"append"], Urgency::Immediate);
+        links.send_message(PEER, &[b"append"]);
         links.drain_urgent_frames(1, Timestamp::ZERO, &mut frame_count);
         assert_eq!((frame_count, count_sent_frames(&mut links, Timestamp(1_000))), (1, 1));
     }
@@ -397,7 +396,7 @@ mod tests {
         }
         assert!((5_900..6_100).contains(&frame_count), "frame_count {frame_count}");
         for _ in 0..100 {
-            links.send_message(PEER, &[b"append"], Urgency::Immediate);
+            links.send_message(PEER, &[b"append"]);
             assert_eq!(count_sent_frames(&mut links, Timestamp(1_000_000)), 1);
         }
     }

@@ -37,6 +37,20 @@ const OPENING_JOB_TIME: Duration = Duration::from_secs(1);
 const SLICE_OVERHEAD_BYTES: usize = 256;
 /// The weight of the earlier jobs in [`KernelJob::estimated_time`], at each new one.
 const JOB_HISTORY_WEIGHT: f64 = 0.875;
+/// Multiplies `max_uncommitted_batches` for a shard that has one batch per round, so that a slow commit delays no later one.
+const ROUND_BATCH_COUNT_FACTOR: usize = 3;
+
+/// Which shards may propose a batch that is not full.
+#[derive(Clone, Copy)]
+struct ProposalLimits {
+    max_uncommitted_count: usize,
+    /// The shard's last batch must have begun before this.
+    round_start: Timestamp,
+}
+
+impl ProposalLimits {
+    const NONE: Self = Self { max_uncommitted_count: usize::MAX, round_start: Timestamp::MAX };
+}
 
 #[derive(Default)]
 pub(super) struct KernelGroup {
@@ -141,13 +155,19 @@ impl Worker {
     /// Returns the turns of one group. Call it after [`Self::advance`] and after completions, until it returns `None`.
     pub fn poll_kernel_job(&mut self) -> Option<KernelJob> {
         self.move_planned_kernel();
-        let batch_limit = self.router.links.pacer.get_batch_limit(self.clock.now);
-        let max_batch_count = batch_limit.unwrap_or(self.options.max_uncommitted_batches.get());
+        let max_count = self.options.max_uncommitted_batches.get();
+        let limits = match self.router.links.pacer.get_last_proposal_time(self.clock.now) {
+            Some(round_start) => ProposalLimits {
+                max_uncommitted_count: max_count.saturating_mul(ROUND_BATCH_COUNT_FACTOR),
+                round_start,
+            },
+            None => ProposalLimits { max_uncommitted_count: max_count, ..ProposalLimits::NONE },
+        };
         (0..self.kernel_groups.len()).find_map(|group_index| {
             let group = &mut self.kernel_groups[group_index];
             let is_due = group.runtime.is_some() && std::mem::take(&mut group.is_due);
             match is_due.then(|| std::mem::take(&mut group.openings))? {
-                openings if openings.is_empty() => self.create_kernel_job(group_index, max_batch_count),
+                openings if openings.is_empty() => self.create_kernel_job(group_index, limits),
                 openings => {
                     let job = self.create_job(group_index, Vec::new(), 0);
                     Some(KernelJob { openings, estimated_time: OPENING_JOB_TIME, ..job })
@@ -292,18 +312,20 @@ impl Worker {
         for led_shard in self.led_shards.values_mut().filter(|led_shard| led_shard.group_index == group_index) {
             led_shard.kernel_mut().prepare_handover(self.clock.now);
         }
-        if let Some(job) = self.create_kernel_job(group_index, usize::MAX) {
+        if let Some(job) = self.create_kernel_job(group_index, ProposalLimits::NONE) {
             self.handle_kernel_completion(job.run(), self.own_clock);
         }
     }
 
-    /// Gives a slice to each kernel of the group that has work. None proposes while it has `max_batch_count` uncommitted batches,
-    /// apart from full ones on a grid, which `max_uncommitted_bytes` bounds.
-    fn create_kernel_job(&mut self, group_index: usize, max_batch_count: usize) -> Option<KernelJob> {
+    /// Gives a slice to each kernel of the group that has work. On a grid, `limits` do not apply to full batches,
+    /// which `max_uncommitted_bytes` bounds.
+    fn create_kernel_job(&mut self, group_index: usize, limits: ProposalLimits) -> Option<KernelJob> {
         let (stamp, mut slices, mut input_bytes) = (self.create_stamp(), Vec::new(), 0);
         let is_on_grid = self.uses_grid();
         for (&shard, led_shard) in self.led_shards.iter_mut().filter(|(_, shard)| shard.group_index == group_index) {
-            let can_propose = !led_shard.is_restarting && self.replicator.get_uncommitted(shard).0 < max_batch_count;
+            let can_propose = !led_shard.is_restarting
+                && self.replicator.get_uncommitted(shard).0 < limits.max_uncommitted_count
+                && led_shard.last_proposal_time < limits.round_start;
             let stamp = (stamp.cut > led_shard.cut).then_some(stamp);
             let has_work = !led_shard.inputs.is_empty()
                 || led_shard.needs_slice
@@ -384,6 +406,7 @@ impl Worker {
             Ok(Some((batch, data))) => {
                 led_shard.cut = stamp.map_or(led_shard.cut, |stamp| stamp.cut);
                 led_shard.proposal_times.push_back((batch, start));
+                led_shard.last_proposal_time = start;
                 // This batch saves the stop of a channel.
                 led_shard.is_restarting = led_shard.kernel().has_found_loss();
                 self.replicator.propose(shard, batch, data);

@@ -60,6 +60,8 @@ pub(super) struct LedShard {
     pub working_set_deadline: Option<Timestamp>,
     /// When the turns of each uncommitted batch began.
     pub proposal_times: VecDeque<(BatchId, Timestamp)>,
+    /// When the turns of the last batch began.
+    pub last_proposal_time: Timestamp,
     /// The answers to operators, each after the batch whose commit releases it.
     held_answers: VecDeque<(BatchId, Requester, OperatorResponse)>,
 }
@@ -407,6 +409,7 @@ impl Worker {
                 busy_time: Duration::ZERO,
                 working_set_deadline: None,
                 proposal_times: VecDeque::new(),
+                last_proposal_time: Timestamp::ZERO,
                 held_answers: VecDeque::new(),
             },
         );

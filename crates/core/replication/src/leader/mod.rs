@@ -11,13 +11,13 @@ use kenvat_protocol::state::StateError;
 use kenvat_protocol::{BatchId, Timestamp, WorkerId};
 use maintenance::Handover;
 
+use crate::Event;
 use crate::consensus::{Consensus, ProgressState};
 use crate::context::Context;
 use crate::follower::Follower;
 use crate::incarnation::Incarnations;
 use crate::log::{BATCH_KIND, ReplicaLog};
 use crate::message::{GroupMessage, RaftEnvelope, RaftMessage};
-use crate::{Event, Urgency};
 
 pub struct Leader {
     /// The index of the term's first entry. Once it is applied, the state includes every committed entry.
@@ -26,8 +26,6 @@ pub struct Leader {
     /// Whether the log marks this leadership as served.
     has_served: bool,
     followers: Vec<Follower>,
-    /// The follower whose acknowledgments are enough to commit. Appends to the others are deferrable.
-    quorum_partner: Option<WorkerId>,
     /// Batches that are not in the log yet.
     proposals: VecDeque<(BatchId, Bytes)>,
     appended_batches: VecDeque<AppendedBatch>,
@@ -58,7 +56,6 @@ impl Leader {
             is_serving: false,
             has_served: false,
             followers: Vec::new(),
-            quorum_partner: None,
             proposals: VecDeque::new(),
             appended_batches: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -145,20 +142,17 @@ impl Leader {
         context: &mut Context,
     ) -> Result<(), StateError> {
         let term = consensus.term();
-        let send_request = |to, lineage, message, urgency, context: &mut Context| {
+        let send_request = |to, lineage, message, context: &mut Context| {
             let envelope = RaftEnvelope { token: incarnations.get_token(to), term, lineage, message };
-            context.send_with_urgency(to, GroupMessage::Raft(envelope), urgency);
+            context.send_message(to, GroupMessage::Raft(envelope));
         };
-        self.choose_quorum_partner(consensus, log, context);
         let needs_catch_up = !self.has_current_quorum(consensus, log, context);
         context.worker.budget.set_exempt(context.shard, needs_catch_up);
         for follower in &mut self.followers {
             let progress = consensus.get_progress_mut(follower.id);
-            let is_needed = self.quorum_partner.is_none_or(|partner| partner == follower.id);
-            let urgency = if is_needed { Urgency::Immediate } else { Urgency::Deferrable };
             while let Some(segment) = follower.poll_append(progress, log, context)? {
                 let lineage = (progress.state == ProgressState::Probe).then(|| Box::new(log.get_lineage()));
-                send_request(follower.id, lineage, RaftMessage::Append(segment), urgency, context);
+                send_request(follower.id, lineage, RaftMessage::Append(segment), context);
             }
         }
         // The request follows the last append on the same link, which saves waiting for its acknowledgment.
@@ -166,13 +160,7 @@ impl Leader {
             && consensus.get_progress(handover.successor).next_idx > log.last().index
             && std::mem::take(&mut handover.is_request_due)
         {
-            send_request(
-                handover.successor,
-                None,
-                RaftMessage::TimeoutNow { last: log.last() },
-                Urgency::Immediate,
-                context,
-            );
+            send_request(handover.successor, None, RaftMessage::TimeoutNow { last: log.last() }, context);
         }
         Ok(())
     }
@@ -204,15 +192,6 @@ impl Leader {
         };
         let voters = &log.membership().voters;
         voters.iter().filter(is_current).count() > voters.len() / 2
-    }
-
-    /// Keeps the partner until another voter overtakes it, so a slow or failed one delays a commit by one deferral.
-    fn choose_quorum_partner(&mut self, consensus: &Consensus, log: &ReplicaLog, context: &Context) {
-        let voters = &log.membership().voters;
-        let candidates = voters.iter().copied().filter(|&voter| voter != context.worker.id);
-        self.quorum_partner = candidates
-            .max_by_key(|&voter| (consensus.get_progress(voter).matched, self.quorum_partner == Some(voter)))
-            .filter(|_| voters.len() <= 3 && self.is_serving && self.handover.is_none());
     }
 
     fn update_followers(&mut self, consensus: &mut Consensus, log: &ReplicaLog, context: &mut Context) {

@@ -24,16 +24,14 @@ fn one_slow_disk_delays_no_commit() {
 }
 
 #[test]
-fn defers_only_the_appends_to_the_slower_follower() {
+fn commits_follow_the_faster_follower_from_the_first_batch_on() {
     let mut cluster = Cluster::with_one_shard(3);
-    cluster.environment.network.deferral = milliseconds(30);
     for (slow_worker, fast_worker) in [(1, 2), (2, 1)] {
         cluster.machines[slow_worker].sync_duration = milliseconds(100);
         cluster.machines[fast_worker].sync_duration = milliseconds(1);
-        cluster.run_for(seconds(1));
-        cluster.environment.network.deferrable_count = 0;
         assert_eq!(cluster.measure_stall(seconds(1)), milliseconds(5), "the proposal interval");
-        assert_eq!(cluster.environment.network.deferrable_count, 200, "one append of each batch");
+        cluster.machines[slow_worker].sync_duration = milliseconds(1);
+        cluster.run_for(seconds(1));
     }
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kenvat_protocol::{Timestamp, WorkerId};
-use kenvat_replication::Urgency;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -19,10 +18,6 @@ pub struct Network {
     pub round_trip: Duration,
     /// Added to the delay of every message to each of these workers.
     pub input_delays: BTreeMap<WorkerId, Duration>,
-    /// How long a deferrable message waits. A later message of its link waits for it.
-    pub deferral: Duration,
-    pub deferrable_count: u64,
-    departure_times: BTreeMap<(WorkerId, WorkerId), Timestamp>,
     /// The probability of each of loss, duplication and reordering.
     pub fault_probability: f64,
     /// Links, as (sender, recipient), that lose everything.
@@ -42,9 +37,6 @@ impl Network {
         Self {
             round_trip: Duration::from_millis(2),
             input_delays: BTreeMap::new(),
-            deferral: Duration::ZERO,
-            deferrable_count: 0,
-            departure_times: BTreeMap::new(),
             fault_probability: 0.0,
             blocked_links: BTreeSet::new(),
             message_count: 0,
@@ -54,13 +46,6 @@ impl Network {
             input_count: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
         }
-    }
-
-    pub fn schedule_departure(&mut self, from: WorkerId, to: WorkerId, urgency: Urgency, now: Timestamp) -> Timestamp {
-        self.deferrable_count += u64::from(urgency == Urgency::Deferrable);
-        let departure_time = self.departure_times.entry((from, to)).or_default();
-        *departure_time = (*departure_time).max(if urgency == Urgency::Deferrable { now + self.deferral } else { now });
-        *departure_time
     }
 
     pub fn send_message(&mut self, from: WorkerId, to: WorkerId, message: Bytes, now: Timestamp) {

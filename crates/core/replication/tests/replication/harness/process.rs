@@ -9,7 +9,7 @@ use kenvat_protocol::cluster::Placement;
 use kenvat_protocol::codec::{decode_value, encode_value};
 use kenvat_protocol::replica_storage::{DiskId, ReplicaStorage};
 use kenvat_protocol::{BatchId, ShardId, Timestamp, WorkerId};
-use kenvat_replication::{Event, ReplicationOptions, Replicator, Transport, Urgency};
+use kenvat_replication::{Event, ReplicationOptions, Replicator, Transport};
 use kenvat_storage::{DiskJob, DiskQueue, SimulatedFileSystem, Storage, StorageOptions};
 
 use super::history::{History, encode_batch, read_values};
@@ -52,10 +52,8 @@ struct Link<'a> {
 }
 
 impl Transport for Link<'_> {
-    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]], urgency: Urgency) {
-        let network = &mut self.environment.network;
-        let departure_time = network.schedule_departure(self.from, to, urgency, self.environment.now);
-        network.send_message(self.from, to, parts.concat().into(), departure_time);
+    fn send_message(&mut self, to: WorkerId, parts: &[&[u8]]) {
+        self.environment.network.send_message(self.from, to, parts.concat().into(), self.environment.now);
     }
 }
 
