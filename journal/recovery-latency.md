@@ -272,6 +272,12 @@ the commit. In the first second, the successors are saturated, and each new lead
 
 With the native ledger, the same kill [stalled for 189 ms](../docs/performance.md#failover), although nothing in the recovery had changed. Which part of that change removed the stall was not measured.
 
+### Five kills at scale 1
+
+The stall of 9.6 s did not return. One run on a quiet host, at `--rate 66500` with a warm-up of 3 s, killed a leader's node five times, 11 s apart and for 3 s each, from 6 s after the set-up. The build had neither link-time
+optimization nor an execution profile. No swap was rejected. The failed node's shards served again within 12 to 84 ms in the sampled elections, and the longest silence at a kill was 236 ms. The run's longest, 299 ms, came 8 s after
+the first kill, when the leaderships return. Nothing in the recovery was changed for it, and it is one set-up, not five.
+
 ## The return of a zone
 
 After 60 s without a third of 200 machines, 95 of the 401 returning replicas downloaded two snapshots. Their rejoin had taken the first from a follower, for 14 s or more, while the leader

@@ -14,6 +14,7 @@ cost a tenth as much. Traffic is tunnelled in software on the same cores, and pr
 | `f7ff2ca3` | Refusals by rule, leaderships weighted by delay | Which rule refuses, on which shards, and what outlasts an outage? | Offers wait too long in the outboxes of the busiest traders' shards, whose threads are half idle. The stall is 1.4 s. |
 | `c9c3c956` | No throttling at hot escrows, fast successors for hot shards, with a stale profile | Do the refusals end? Does `--realistic` run at this size? | Those of `offer_wait` end without a fault, but [one hot escrow never recovered](hot-shards.md#the-escrows-inbox) from the outage. `--realistic` runs. |
 | `45a862f5` | Release 0.4.0, with the trained profile | Does the release meet the required figures? Does a backlogged hot escrow recover? | It meets the rate, and misses every p99 and the stall. No escrow had over 7,400 open offers in a sample, and those drained during the outage. |
+| Before 0.5.0 | [Congestion as load](slow-nodes.md#congestion-and-machines-that-become-starved), new rounds on a grid, and shedding by the wait of requests | On the same machines as 0.4.0, are the limits of the p99, of a zone's loss and of a burst met? | |
 
 ## Runs
 
