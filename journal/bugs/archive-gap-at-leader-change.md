@@ -20,7 +20,8 @@ cut, continues from its oldest stamp, and asks its followers for the segments in
 
 **A restart of all replicas.** The queues were in memory, so that left a gap during an outage of the store that had outlasted the logs. Followers now also write their copies to a spool in the data
 directory, and the next process uploads it. The two [objections](../continuous-archive.md#uploads) to a spool do not hold for this one: it is on two disks, and it is bounded like the copies. Pinning the logs instead
-would take ten times the space, and slow every start. A store that keeps up causes no write. Test: `restart_of_all_replicas_in_an_outage_of_the_store_leaves_no_gap`.
+would take ten times the space, and slow every start. A store that keeps up causes no write. Tests: `restart_of_all_replicas_in_an_outage_of_the_store_leaves_no_gap`,
+and `copies_stay_on_disk_through_a_restart_until_the_store_returns` with real nodes.
 
 A log that was [overwritten during a failover](overwritten-log-leaves-archive-gap.md) left a gap too.
 

@@ -18,4 +18,5 @@ of fencing measure those, also in an idle group and without a new message.
 
 **Tests.** `leadership_settles_with_a_preferred_replica_at_350_ms` and `distant_preferred_replica_gets_the_leadership_and_keeps_it` failed before.
 
-**Cost.** A hand-over to a distant replica that fails holds the proposals back for longer.
+**Cost.** A hand-over that fails after slow commits holds the proposals back for longer: 5.7 s after syncs of 0.9 s. It therefore also ends once its successor is unreachable, which
+`handover_to_a_failed_successor_ends_promptly_although_the_last_commit_was_slow` tests.

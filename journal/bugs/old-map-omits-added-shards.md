@@ -20,3 +20,4 @@ kernels.
 
 **What remains.** `known_issue_shard_without_evidence_of_an_added_shard_does_not_refuse_its_id`. A fix is possible, but was not built: such a call would have to wait until the control group has confirmed
 the number of shards, as a token does, and the calls behind it would have to keep their order.
+Refusing with another status while the control group is silent is no substitute: `Overloaded` is the only one that means "repeat it", and none of its causes is true.

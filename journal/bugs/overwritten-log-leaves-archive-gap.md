@@ -16,4 +16,4 @@ without a leader for longer, so its replicas start to copy their segments after 
 
 **Cost.** With an archive, a worker that logs over 38 MiB/s has a larger log, and reads more at its next start.
 
-**Tests.** `failover_leaves_no_gap_if_the_load_overwrites_the_logs_meanwhile` failed before. `keeps_a_young_log_beyond_its_limit_while_the_disk_has_room`.
+**Tests.** `failover_leaves_no_gap_if_the_load_overwrites_the_logs_meanwhile` and `long_wait_of_a_shard_leaves_no_gap` failed before. `keeps_a_young_log_beyond_its_limit_while_the_disk_has_room`.

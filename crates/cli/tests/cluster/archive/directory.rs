@@ -46,6 +46,25 @@ async fn refuses_a_time_between_a_stop_and_the_next_start() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn copies_stay_on_disk_through_a_restart_until_the_store_returns() -> Result<()> {
+    let fixture = Fixture::start_with_options(create_options(3, &vec![])).await?;
+    let (cluster, directory) = (&fixture.cluster, fixture.cluster.directory());
+    let list_copies = |node_index| list_files(&cluster.get_data_directory(node_index).join("archive-spool"));
+    fixture.build_admin_command("archive start archive").capture_output(true)?;
+    fs::rename(directory.join("archive"), directory.join("unmounted"))?;
+    wait_until(async || Ok((0..3).all(|node_index| !list_copies(node_index).is_empty()))).await?;
+    (0..3).try_for_each(|node_index| cluster.kill_node(node_index))?;
+    let copies = Vec::from_iter((0..3).flat_map(list_copies));
+    fs::rename(directory.join("unmounted"), directory.join("archive"))?;
+    (0..3).try_for_each(|node_index| cluster.restart_node(node_index))?;
+    wait_until(async || Ok(copies.iter().all(|path| !path.exists()))).await?;
+    wait_until_archived(&fixture).await?;
+    let status = build_command(directory, "archive status archive").get_json()?;
+    assert_eq!(status["ranges"].as_array().map(Vec::len), Some(1), "{status}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn restores_the_time_before_a_mistake_or_a_damaged_object() -> Result<()> {
     let (fixture, directory) = (Fixture::start_with_options(create_options(3, &vec![])).await?, tempfile::tempdir()?);
     let (path, counter) = (directory.path().join("archive"), fixture.spawn_vat(COUNTER, Some(ShardId(2))).await?);

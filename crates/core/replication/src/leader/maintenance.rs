@@ -51,7 +51,10 @@ impl Leader {
             handover.remaining_duration = handover.remaining_duration.saturating_sub(tick_interval);
             handover.is_request_due = true;
         }
-        if let Some(handover) = self.handover.take_if(|handover| handover.remaining_duration.is_zero())
+        let has_failed = |handover: &mut Handover| {
+            handover.remaining_duration.is_zero() || !context.worker.peers.is_reachable(handover.successor)
+        };
+        if let Some(handover) = self.handover.take_if(has_failed)
             && let Some(successor) = self.find_follower(handover.successor)
         {
             successor.handover_backoff = HANDOVER_BACKOFF_FACTOR * context.worker.options.handover_delay;

@@ -118,6 +118,23 @@ fn move_ends_although_commits_outlast_the_time_for_which_a_slow_learner_counts_a
 }
 
 #[test]
+fn handover_to_a_failed_successor_ends_promptly_although_the_last_commit_was_slow() {
+    let mut cluster = Cluster::with_one_shard(3);
+    cluster.machines.iter_mut().for_each(|machine| machine.sync_duration = milliseconds(900));
+    cluster.run_for(seconds(10));
+    cluster.environment.proposal_interval = None;
+    cluster.run_for(seconds(5));
+    cluster.machines.iter_mut().for_each(|machine| machine.sync_duration = milliseconds(1));
+    cluster.run_for(seconds(5));
+    cluster.machines[1].is_paused = true;
+    cluster.machines[0].process.as_mut().unwrap().replicator.begin_shutdown();
+    cluster.run_for(milliseconds(10));
+    cluster.environment.proposal_interval = Some(milliseconds(5));
+    let stall = cluster.measure_stall(seconds(10));
+    assert!(stall < milliseconds(700), "{stall:?}");
+}
+
+#[test]
 fn leader_whose_disk_hangs_hands_over_to_a_slow_follower() {
     let mut cluster = Cluster::with_one_shard(3);
     (1..3).for_each(|index| cluster.machines[index].sync_duration = milliseconds(600));

@@ -400,6 +400,27 @@ fn crash_late_in_an_outage_of_the_store_leaves_no_gap() {
     (0..4).for_each(|seed| fail_over_during_outage(seed, 25));
 }
 
+/// Only one replica has the shard's last entries, and its other shards overwrite them before the next leader is elected.
+#[test]
+fn long_wait_of_a_shard_leaves_no_gap() {
+    for seed in 0..4 {
+        archive_without_gap(seed, async |simulation, _| {
+            let replicas = simulation.cluster.borrow().find_newest_map().unwrap().placements[1].replicas.clone();
+            let end = simulation.now() + Duration::from_secs(45);
+            for (&worker, is_wiped) in replicas[1..].iter().zip([false, true]) {
+                simulation.sleep(Duration::from_secs(2)).await;
+                let cluster = &mut *simulation.cluster.borrow_mut();
+                let node_index = cluster.find_node_index(worker).unwrap();
+                cluster.stop_node(node_index, true);
+                cluster.nodes[node_index].stopped_until = end;
+                let disks = cluster.nodes[node_index].disks.iter().filter(|_| is_wiped);
+                disks.for_each(|disk| disk.restore_image(&Default::default()));
+            }
+            simulation.sleep(Duration::from_secs(45)).await;
+        });
+    }
+}
+
 #[test]
 fn two_crashes_in_an_outage_of_the_store_leave_no_gap() {
     archive_without_gap(1, async |simulation, store| {
