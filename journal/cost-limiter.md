@@ -73,7 +73,7 @@ The refusals that seemed to last for 6 s after a burst came partly from the load
 
 - A flood of ordinary client calls is a burst. Reserved work goes first, but threads are saturated, and load shedding refuses all accounts alike.
 - Colluders can save the credit of their clients' calls, and can earn reservations until work without credit takes half of a thread.
-- Honest contracts that drive themselves, and start cold beside other accounts' calls, get a quarter of each thread at first. `fuel_per_second` lifts that.
+- Honest contracts that drive themselves, and start cold beside other accounts' calls, get a sixteenth to a quarter of each thread at first. `fuel_per_second` lifts that.
 
 ## 48 machines
 
@@ -175,3 +175,33 @@ Before uploads were charged, one such run without link-time optimization had a p
 - The previous run's calls limited the pool during the next set-up, as above.
 
 With both changes, the set-up [on 48 machines](#48-machines) no longer grows.
+
+## What honest swaps wait for
+
+A temporary trace recorded each slice's time, bytes, requests and prices by account, and each commit's latency. Six nodes on a quiet host with 32 cores, `--scale 0.03 --rate 66500 --duration-s 12`, 8 accounts per behavior,
+without link-time optimization or the execution profile. Each row is one run, with its own seed. That host's disk slows down for seconds at a time, so the normal p99 varied from 38 to 106 ms, and the ratios mean little.
+
+| Limiter | Normal p99, ms | By second of the attack | Hostile prices, in threads | Most requests in a slice | Longest slice, ms |
+|---|---|---|---|---|---|
+| 0.4.0 | 38 | 135, 78, 80, 74 | 0.45 | 35,436 | 19 |
+| With [overdrafts](bugs/colluding-accounts-start-at-once.md) at four times the pool's rate, and [allowances](bugs/paused-connection-delivers-at-once.md) | 65 | 117, 62, 65, 51 | 0.39 | 3,638 | 11 |
+| Those, and a least pool of an eighth | 94 | 186, 59, 81, 61 | 0.17 | 5,830 | 17 |
+| Those, and [a sixteenth](bugs/pool-doubles-the-load.md) | 52 | 160, 46, 47, 42 | 0.10 | 7,447 | 12 |
+| A sixteenth, with unlimited overdrafts | 63 | 201, 48, 54, 56 | 0.07 | 6,845 | 18 |
+| `--realistic`, a quarter | 48 | 163, 117, 147, 108 | 0.40 | 4,495 | 32 |
+| `--realistic`, a sixteenth | 42 | 138, 59, 75, 74 | 0.10 | 7,274 | 20 |
+| A million expiries, a quarter | 42 | 99, 96, 89, 55 | | | |
+| A million expiries, a sixteenth | 44 | 73, 52, 51, 50, 58, 69 | | | |
+
+Honest work was priced at 0.36 of a thread. After its first second, the attack no longer shows in the standard load. A longer time slice for the threads of low priority, and the idle policy, changed nothing
+(169 and 162 ms in the first second).
+
+The first 200 ms remain. Their median commit took 17 ms instead of 4, while the median slice took 1 ms. The logs grew three times as fast, mostly by the clients' own calls: eight uploads of 0.9 MB, and eight bursts of 48 spawns
+that each carry a module and together fill batches of 1.2 MB. All six nodes share one disk. No group of behaviors dominates; with a pool of a quarter, their first seconds had:
+
+| Behaviors | First second, ms | Normal p99, ms |
+|---|---|---|
+| Long turns, TypeScript and `slow_compilation` | 71 | 48 |
+| `heap_writes`, `large_messages`, `large_uploads` | 113 | 49 |
+| `cancel_flood` | 74 | 47 |
+| The other floods of messages, timers and offers | 80 | 57 |

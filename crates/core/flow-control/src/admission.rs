@@ -138,6 +138,13 @@ impl FlowControl {
         channels.is_recovering(flow.target.shard(), self.now) || self.windows.can_grow(flow)
     }
 
+    /// See [`Admission::charge_window`](kenvat_shard_state::Admission::charge_window).
+    pub fn charge_window(&mut self, flow: Flow, size_bytes: u64, channels: &mut Channels) {
+        if self.windows.extend_last_charge(flow, size_bytes, self.now) {
+            channels.request_acknowledgment(flow.target.shard());
+        }
+    }
+
     /// See [`Admission::record_backlog`](kenvat_shard_state::Admission::record_backlog).
     pub fn record_backlog(&mut self, flow: Flow, size_bytes: u64) {
         self.windows.record_backlog(flow, size_bytes, self.now);

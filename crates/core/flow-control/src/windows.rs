@@ -223,6 +223,13 @@ impl Windows {
         is_half_full
     }
 
+    /// Like [`Self::charge_message`], for `size_bytes` more of the channel's last charged message if that is one of `flow`.
+    pub fn extend_last_charge(&mut self, flow: Flow, size_bytes: u64, now: Timestamp) -> bool {
+        let last_message = self.in_flight.get(flow.target.shard().0 as usize).and_then(VecDeque::back);
+        let sequence = last_message.filter(|message| message.flow == flow).map(|message| message.sequence);
+        sequence.is_some_and(|sequence| self.charge_message(flow, sequence, size_bytes, false, now))
+    }
+
     pub fn take_requests(&mut self, limiter: &CostLimiter, now: Timestamp) -> impl Iterator<Item = GrantRequest> {
         let (windows, implicit_bytes) = (&self.windows, self.implicit_bytes);
         self.requesting_flows.drain(..).filter_map(move |flow| {

@@ -137,6 +137,10 @@ impl Admission for Router {
         self.flow_control.is_wait_transient(flow, &self.transport.channels)
     }
 
+    fn charge_window(&mut self, flow: Flow, size_bytes: u64) {
+        self.flow_control.charge_window(flow, size_bytes, &mut self.transport.channels);
+    }
+
     fn record_backlog(&mut self, flow: Flow, size_bytes: u64) {
         self.flow_control.record_backlog(flow, size_bytes);
     }

@@ -8,8 +8,8 @@ use kenvat_protocol::{AccountId, OverloadCause, Role, ShardId, Status, VatId};
 use kenvat_shard_state::cost::FREE_OUTPUT_BYTES;
 use kenvat_shard_state::outgoing::{NEXT_REFERENCE, encode_payload};
 use kenvat_shard_state::{
-    Host, MAX_SMALL_REPLY_BYTES, Refusal, RefusalRule, create_overload_refusal, create_report_target, format_report,
-    get_content_bytes,
+    Flow, Host, MAX_SMALL_REPLY_BYTES, Refusal, RefusalRule, create_overload_refusal, create_report_target,
+    format_report, get_content_bytes,
 };
 use smallvec::SmallVec;
 
@@ -218,8 +218,19 @@ impl<'a> Operation<'a> {
         if shard == self.shard() {
             return self.service.local_messages.push_back((account, message));
         }
+        let items = match &message {
+            PeerMessage::Credit(_, call, _) => call.get_debit_amount().map_or(&[][..], |amount| amount.items()),
+            _ => &[],
+        };
+        let gap_count = items.windows(2).filter(|pair| pair[0].abs_diff(pair[1]) > 1).count();
         let envelope = Envelope { cut_number: self.service.cut_number(), message };
         self.send_message(envelope.to_message(get_service_vat(self.shard()), account, shard));
+        if gap_count > 0 {
+            // Credits run on delivery, ahead of other accounts' messages, and their time grows with the gaps. With the square, a few
+            // gaps take nothing of a window, and the most that an amount can have fill the largest one.
+            let flow = Flow { target: get_service_vat(shard), account };
+            self.host.get_admission().charge_window(flow, (gap_count as u64 + 1).pow(2));
+        }
     }
 
     #[inline]

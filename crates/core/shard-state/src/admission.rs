@@ -46,6 +46,9 @@ pub trait Admission {
     /// [exceeds its window](Self::exceeds_window). They count as its demand.
     fn record_backlog(&mut self, _flow: Flow, _size_bytes: u64) {}
 
+    /// Makes the message of `flow` that has just been sent take `size_bytes` more of its window.
+    fn charge_window(&mut self, _flow: Flow, _size_bytes: u64) {}
+
     /// Returns a flow of `account` to vats with `role` that [exceeds its window](Self::exceeds_window).
     fn find_flow_exceeding_window(&self, _account: AccountId, _role: Role) -> Option<Flow> {
         None

@@ -228,7 +228,8 @@ impl Host for ShardHost<'_, '_> {
     }
 
     fn must_defer_background_work(&self, account: AccountId) -> bool {
-        self.context.runtime.cost_limiter.find_debt(Payer(account, WorkKind::Background)).is_some()
+        let (limiter, payer) = (&self.context.runtime.cost_limiter, Payer(account, WorkKind::Background));
+        limiter.find_debt(payer).is_some() || limiter.must_postpone_step(payer)
     }
 
     fn charge_background_work(&mut self, account: AccountId, cost: Duration) {

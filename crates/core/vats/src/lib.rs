@@ -184,11 +184,17 @@ impl Vats {
     /// Returns when [`Self::run_turns`] next has work: [`Timestamp::ZERO`] if it has some now.
     pub fn next_deadline(&self) -> Timestamp {
         let shared = &self.shared;
-        if shared.jobs.has_outcome() || shared.module_loads.has_validations() || shared.usage_log.is_step_due() {
+        if shared.jobs.has_outcome() || shared.module_loads.has_validations() {
             return Timestamp::ZERO;
         }
+        let fold_deadline =
+            if shared.usage_log.is_step_due() { shared.scheduling.fold_deadline } else { Timestamp::MAX };
         if shared.pause.is_some() {
-            return shared.scheduling.next_paused_deadline().min(shared.resident_set.next_deadline());
+            return shared
+                .scheduling
+                .next_paused_deadline()
+                .min(shared.resident_set.next_deadline())
+                .min(fold_deadline);
         }
         if shared.accounts.is_size_rewind_due() {
             return Timestamp::ZERO;
@@ -199,5 +205,6 @@ impl Vats {
             .min(shared.reclamation.next_deadline(&shared.batches))
             .min(shared.resident_set.next_deadline())
             .min(shared.accounts.next_deadline())
+            .min(fold_deadline)
     }
 }

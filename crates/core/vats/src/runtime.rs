@@ -16,6 +16,7 @@ use super::execution::crash_defense::{Activity, ActivityRecorder, CrashSuspects}
 use super::execution::syscalls::TurnEffects;
 use super::residency::eviction::MemoryBudget;
 use super::scheduling::job_queues::{JobLane, JobQueues};
+use super::scheduling::thread_shares::ThreadShares;
 use super::status::ThreadTimer;
 
 /// The budgets of one worker's vats.
@@ -105,6 +106,7 @@ pub struct VatRuntime {
     pub(super) memory_budget: Arc<MemoryBudget>,
     pub(super) standby_budget: Arc<MemoryBudget>,
     pub cost_limiter: CostLimiter,
+    pub(super) thread_shares: ThreadShares,
     pub job_queues: JobQueues,
     pub clock_continuity: ClockContinuity,
     pub max_clock_lag_us: u64,
@@ -125,6 +127,7 @@ impl VatRuntime {
             memory_budget: Arc::new(MemoryBudget::new(options.memory_budget_bytes)),
             standby_budget: Arc::new(MemoryBudget::new(options.standby_budget_bytes)),
             cost_limiter: CostLimiter::default(),
+            thread_shares: ThreadShares::default(),
             job_queues: JobQueues::new(options.memory_budget_bytes),
             clock_continuity: ClockContinuity::default(),
             max_clock_lag_us: 0,

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use kenvat_harness::{HarnessOptions, PendingCall};
-use kenvat_interface::{Amount, Handle, NoArguments, Result};
+use kenvat_harness::{HarnessOptions, PendingCall, Timing};
+use kenvat_interface::{Amount, Handle, NoArguments, Placement, Result};
 use kenvat_kernel::vats::VatOptions;
 use kenvat_kernel::{KernelOptions, WorkClocks};
 use kenvat_modules::COUNTER;
@@ -23,16 +23,21 @@ thread_local! {
     static STEP_TIME_US: Cell<u64> = const { Cell::new(0) };
 }
 
-/// Returns a market of one shard, on which no fuel limits a slice.
-fn create_unpriced_market() -> Market {
-    inject_defect(Some(Defect::ZeroPrices));
+/// Returns options with which each step takes [`STEP_TIME_US`].
+fn create_measuring_options() -> KernelOptions {
     let read_time = || {
         TIME_US.set(TIME_US.get() + STEP_TIME_US.get());
         Timestamp(TIME_US.get())
     };
     let work_clocks = Some(WorkClocks { read_time, read_cpu_time: || Duration::from_micros(TIME_US.get()) });
+    KernelOptions { work_clocks, ..KernelOptions::default() }
+}
+
+/// Returns a market of one shard, on which no fuel limits a slice.
+fn create_unpriced_market() -> Market {
+    inject_defect(Some(Defect::ZeroPrices));
     let vats = VatOptions { slice_fuel: u64::MAX >> 8, ..VatOptions::default() };
-    let kernel = KernelOptions { work_clocks, vats, ..KernelOptions::default() };
+    let kernel = KernelOptions { vats, ..create_measuring_options() };
     Market::new(HarnessOptions { shard_count: 1, kernel, ..HarnessOptions::default() })
 }
 
@@ -104,6 +109,39 @@ fn large_woken_steps_end_their_batches() -> Result {
     calls.into_iter().try_for_each(|call| market.wait_for_reply::<()>(call))?;
     let largest_bytes = market.cluster().sum_metric("largest_batch_bytes");
     assert!(largest_bytes < 10 << 20, "a batch has {largest_bytes} bytes");
+    Ok(())
+}
+
+/// A credit runs on delivery, so another account's message waits for those that precede it in their channel.
+#[test]
+fn credits_of_many_scattered_items_enter_their_channel_one_at_a_time() -> Result {
+    let mut market =
+        Market::new(HarnessOptions { shard_count: 6, kernel: create_measuring_options(), ..HarnessOptions::default() });
+    let (ledger, home) = (market.open_ledger(ITEMS), market.home);
+    let source_index = u64::from(market.get_vat_id(home).shard().0) - 1;
+    let amounts =
+        Vec::from_iter((0..24).map(|index| Amount::from_items((0..4_096).map(|item| 2 * (4_096 * index + item)))));
+    let mut open_purse = |shard_index| {
+        let arguments = (Amount::from_items([]), Placement::<Handle>::Spread(shard_index));
+        market.call::<Handle>(ledger.treasury, "withdraw", &arguments)
+    };
+    let (source, destination) = (open_purse(source_index)?, open_purse(source_index + 1)?);
+    amounts.iter().try_for_each(|amount| market.transfer(ledger.treasury, source, amount.clone()))?;
+    market.cluster().set_timing(Timing::FLEET);
+    STEP_TIME_US.set(10_000);
+    let mut calls =
+        Vec::from_iter(amounts.iter().map(|amount| market.start_call(source, "transfer", &(destination, amount))));
+    // A round trip between two shards takes 34 ms, so credits that end within 30 ms were in the channel together.
+    let mut end_times_ms = Vec::new();
+    for time_ms in 0..5_000 {
+        market.advance_time(Duration::from_millis(1));
+        let ended_calls = calls.extract_if(.., |call| market.poll_payload(*call).map(Result::unwrap).is_some());
+        end_times_ms.extend(ended_calls.map(|_| time_ms));
+    }
+    assert!(
+        calls.is_empty() && end_times_ms.windows(2).all(|times_ms| times_ms[1] - times_ms[0] > 30),
+        "{end_times_ms:?}"
+    );
     Ok(())
 }
 

@@ -93,6 +93,31 @@ fn mass_expiry_takes_bounded_steps_and_delays_no_other_account() {
 }
 
 #[test]
+fn later_expiries_of_an_account_pass_its_mass_expiry() {
+    let mut driver = Driver::new(10_000);
+    let add_later_offer = |driver: &mut Driver, id, deadline_us| {
+        let (account, agent, ledger) = (get_account(0), driver.get_agent(0), get_ledger(0));
+        let terms = Terms::new(1, 1).with_deadline_us(deadline_us);
+        assert!(driver.add_offer(id, OpenOffer { account, agent, give_ledger: ledger, want_ledger: ledger, terms }));
+    };
+    (0..5_000).for_each(|id| assert!(add_offer(&mut driver, id, 0, "")));
+    add_later_offer(&mut driver, 5_000, DEADLINE_US + 1);
+    (6_000..7_000).for_each(|id| add_later_offer(&mut driver, id, DEADLINE_US + 200));
+    let host = &mut driver.current.host;
+    (host.time.time_us, host.postponed_account) = (DEADLINE_US, Some(get_account(0)));
+    assert_eq!(driver.run_step(2_000_000).len(), 0);
+    for index in 0..10 {
+        add_later_offer(&mut driver, 5_001 + index, DEADLINE_US + index + 2);
+        driver.current.host.time.time_us += 1;
+        assert_eq!(driver.run_step(2_000_000), BTreeSet::from([5_000 + index]));
+    }
+    driver.current.host.time.time_us = DEADLINE_US + 200;
+    assert!(driver.run_step(2_000_000).len() <= 16, "a second mass expiry has passed the first");
+    driver.current.host.postponed_account = None;
+    driver.check_end();
+}
+
+#[test]
 fn contract_of_the_same_shard_gets_at_once_only_the_answers_to_its_decisions() {
     let mut driver = Driver::new(16);
     let (escrow, agent, account) = (driver.escrow.id(), driver.get_agent(0), get_account(0));

@@ -301,18 +301,20 @@ impl Driver {
 
     /// Runs one step, and returns the offers that it has refunded.
     pub fn run_step(&mut self, max_fuel: u64) -> BTreeSet<OfferId> {
-        let unexpired_ids = Vec::from_iter(self.current.offers.keys().copied().filter(|&id| !self.is_due(id)));
+        let unexpired_ids = Vec::from_iter(self.current.offers.keys().copied().filter(|&id| !self.has_ended(id)));
         self.escrow.run_step(max_fuel, &mut self.current.host).unwrap();
         let ids = self.take_output().0;
         assert!(!unexpired_ids.iter().any(|id| ids.contains(id)), "an offer was refunded early");
         ids
     }
 
-    fn is_due(&self, id: OfferId) -> bool {
+    fn has_ended(&self, id: OfferId) -> bool {
         let (offer, current) = (&self.current.offers[&id], &self.current);
-        let has_ended = offer.terms.deadline_us <= Some(current.host.time.time_us)
-            || offer.agent.index() <= current.first_agent_index;
-        has_ended && current.host.postponed_account != Some(offer.account)
+        offer.terms.deadline_us <= Some(current.host.time.time_us) || offer.agent.index() <= current.first_agent_index
+    }
+
+    fn is_due(&self, id: OfferId) -> bool {
+        self.has_ended(id) && self.current.host.postponed_account != Some(self.current.offers[&id].account)
     }
 
     pub fn run_until_idle(&mut self, max_fuel: u64) {

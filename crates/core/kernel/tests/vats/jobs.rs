@@ -365,7 +365,7 @@ fn validation_of_a_large_module_delays_the_requests_of_its_account_beside_a_busy
     harness.apply(|vats, context| vats.validate_module(validation, context)).unwrap();
     assert_eq!(harness.run_until_idle().len(), 1);
     let wait = harness.runtime.cost_limiter.estimate_wait(Payer(ALICE, WorkKind::Requests));
-    assert!((100..300).contains(&wait.as_millis()), "the requests wait for {wait:?}");
+    assert!((100..500).contains(&wait.as_millis()), "the requests wait for {wait:?}");
 }
 
 #[test]

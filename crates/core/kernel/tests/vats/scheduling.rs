@@ -1,5 +1,6 @@
 //! No vat, sender or timer can take the others' share.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -7,7 +8,8 @@ use kenvat_kernel::Quotas;
 use kenvat_kernel::vats::{VatCode, VatOptions};
 use kenvat_protocol::abi::InputKind;
 use kenvat_protocol::message::{ObjectReference, Reference};
-use kenvat_protocol::{AccountId, CodeHash, Role, VatId};
+use kenvat_protocol::usage::UsageQuery;
+use kenvat_protocol::{AccountId, CodeHash, Role, Timestamp, VatId};
 use kenvat_sandbox::{Engine, EngineOptions, ExecutionMode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -37,31 +39,65 @@ fn assert_equal_shares(code: VatCode) {
     assert!((45..=55).contains(&honest_percentage), "{honest_percentage}% of {} turns", reports.len());
 }
 
-/// Like a worker, this gives each shard a slice in turn, with one runtime.
-#[test]
-#[should_panic(expected = "the account on one shard ran 25% of the turns")]
-fn known_issue_more_shards_gain_no_share() {
-    let create_harness = || Harness::with_options(VatOptions { slice_fuel: 1, ..VatOptions::default() }, &[]);
+/// Like a worker, this gives each shard a slice in turn, with one runtime. Each account of `accounts_by_shard` has a busy vat there.
+/// Returns the account of each turn, by shard.
+fn run_shards_on_one_thread<const N: usize>(
+    accounts_by_shard: [&[AccountId]; N],
+    slice_fuel: u64,
+    round_us: u64,
+) -> [Vec<u64>; N] {
+    let create_harness = || Harness::with_options(VatOptions { slice_fuel, ..VatOptions::default() }, &[]);
     let mut runtime = create_harness().runtime;
-    let mut shards = [ALICE, BOB, BOB, BOB].map(|account| {
+    let mut shards = accounts_by_shard.map(|accounts| {
         let mut harness = create_harness();
         std::mem::swap(&mut harness.runtime, &mut runtime);
-        let vat = harness.spawn_for_account(account);
-        (0..1000).for_each(|_| harness.deliver(create_report_message(vat, (account == ALICE).into())));
+        for (vat, account) in
+            Vec::from_iter(accounts.iter().map(|&account| (harness.spawn_for_account(account), account)))
+        {
+            (0..5_000).for_each(|_| harness.deliver(create_report_message(vat, account.0)));
+        }
         std::mem::swap(&mut harness.runtime, &mut runtime);
         harness
     });
-    for _ in 0..20 {
+    for _ in 0..200 {
         for harness in &mut shards {
             std::mem::swap(&mut harness.runtime, &mut runtime);
-            harness.advance_time(SECOND_US);
+            harness.advance_time(round_us);
             harness.run_iteration();
             std::mem::swap(&mut harness.runtime, &mut runtime);
         }
     }
-    let reports = Vec::from_iter(shards.iter().flat_map(|harness| get_reports(&harness.output)));
-    let percentage = 100 * reports.iter().sum::<u64>() / reports.len() as u64;
-    assert!((45..=55).contains(&percentage), "the account on one shard ran {percentage}% of the turns");
+    shards.map(|harness| get_reports(&harness.output))
+}
+
+#[track_caller]
+fn assert_equal_turn_counts(accounts_by_turn: &[u64], account_count: usize) {
+    let counts = Vec::from_iter(
+        BTreeSet::from_iter(accounts_by_turn)
+            .into_iter()
+            .map(|account| accounts_by_turn.iter().filter(|&other_account| other_account == account).count()),
+    );
+    let mean_count = accounts_by_turn.len() / account_count;
+    assert!(
+        counts.len() == account_count && counts.iter().all(|count| 10 * count.abs_diff(mean_count) <= mean_count),
+        "the accounts ran {counts:?} turns"
+    );
+}
+
+#[test]
+fn more_shards_gain_no_share() {
+    let turns = run_shards_on_one_thread([&[ALICE], &[BOB], &[BOB], &[BOB]], 1, SECOND_US);
+    assert_equal_turn_counts(&turns.concat(), 2);
+    assert!(turns[1..].iter().all(|shard_turns| 4 * shard_turns.len() > turns[0].len()), "a shard has starved");
+}
+
+#[test]
+fn accounts_that_share_one_shard_get_as_much_as_one_that_is_on_all() {
+    let accounts = Vec::from_iter((0..7).map(|index| AccountId(100 + index)).chain([BOB]));
+    assert_equal_turn_counts(
+        &run_shards_on_one_thread([&accounts, &[BOB], &[BOB], &[BOB]], 2_000_000, 5_000).concat(),
+        8,
+    );
 }
 
 #[test]
@@ -122,7 +158,7 @@ fn simulate_p99_us_with_jobs(mut harness: Harness, program: Option<Program>, dur
     let hostile_message = program.map(|program| create_call(vats[1], &program).without_reply());
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     // A request is its start time and the number of turns that it has had.
-    let mut hops = std::collections::BTreeSet::new();
+    let mut hops = BTreeSet::new();
     for _ in 0..duration_us / 1000 {
         let start_us = harness.clock.now.0 + rng.random_range(0..duration_us);
         hops.insert((start_us, start_us << 8));
@@ -186,8 +222,8 @@ fn slow_turn_is_paced_by_its_time_whatever_its_fuel() {
     }
     assert_eq!(harness.collect_reports_after(0), [1, 1, 2]);
     let pause_ms = measure_pause_ms(&mut harness, 2);
-    // The pool lends at least a quarter of the thread.
-    assert!((21..=80).contains(&pause_ms), "a turn of 20 ms has paused its account for {pause_ms} ms");
+    // The pool lends at least a sixteenth of the thread.
+    assert!((21..=320).contains(&pause_ms), "a turn of 20 ms has paused its account for {pause_ms} ms");
 }
 
 /// Returns the time until a program reports `expected_word`.
@@ -247,6 +283,84 @@ fn hostile_accounts_share_one_pool_beside_a_busy_account() {
         single_count < 2_500 && shared_count < single_count + 90,
         "{shared_count} turns, and {single_count} of one account"
     );
+}
+
+/// Each account's first step runs before anything is charged to it.
+#[test]
+fn first_steps_of_many_accounts_are_spread_and_delay_no_client() {
+    for is_timer in [false, true] {
+        let engine = Engine::new(EngineOptions { mode: ExecutionMode::Interpreted, ..EngineOptions::default() });
+        let mut harness = Harness::with_engine(engine, VatOptions::default(), &[]);
+        let step = Program::new().spin_loop(60_000).report_word(Literal(1));
+        let vats = Vec::from_iter((100..200).map(|id| {
+            let code = build_module(&[(InputKind::Timer, step.clone())]);
+            harness.spawn_with(code, |request| request.account = AccountId(id)).0
+        }));
+        let honest_vat = harness.spawn_for_account(ALICE);
+        for &vat in vats.iter().filter(|_| is_timer) {
+            harness.run_program(vat, Program::new().set_timer(Literal(7), START_TIME_US + SECOND_US / 20));
+        }
+        harness.add_busy_neighbor();
+        vats.iter().filter(|_| !is_timer).for_each(|&vat| harness.deliver(create_call(vat, &step).without_reply()));
+        let mut step_counts = vec![harness.collect_reports_after(0).len()];
+        let client_call = create_report_message(honest_vat, 2).with_sender(VatId::new(SHARD, Role::Session, 9));
+        assert_eq!(get_reports(&harness.run_message(client_call)), [2]);
+        step_counts.extend((0..600).map(|_| harness.collect_reports_after(5_000).len()));
+        assert_eq!(step_counts.iter().sum::<usize>(), vats.len());
+        let max_count = step_counts.into_iter().max().unwrap();
+        assert!(max_count <= 12, "is_timer {is_timer}: {max_count} steps ran at once");
+    }
+}
+
+/// A worker leaves its rounds for work whose deadline is zero.
+#[test]
+fn removal_of_many_vats_takes_few_slices_and_waits_for_the_rounds_beside_a_busy_account() {
+    let mut harness = Harness::new();
+    let vats = Vec::from_iter((0..200).map(|_| harness.spawn_for_account(BOB)));
+    harness.add_busy_neighbor();
+    vats.into_iter().for_each(|vat| harness.apply(|vats, context| vats.delete(vat, context)).unwrap());
+    let mut deadlines = Vec::new();
+    while deadlines.is_empty() || harness.vats.next_deadline() < harness.clock.now + Duration::from_millis(50) {
+        harness.advance_time(4_000);
+        harness.run_iteration();
+        deadlines.push(harness.vats.next_deadline());
+    }
+    let leftover_count = deadlines.iter().filter(|&&deadline| deadline == Timestamp::ZERO).count();
+    assert!(deadlines.len() < 100 && leftover_count <= 2, "{leftover_count} of {} slices left work", deadlines.len());
+}
+
+#[test]
+fn usage_report_folds_its_rows_at_the_pace_of_the_pool_beside_a_busy_account() {
+    let count_immediate_steps = |has_neighbor| {
+        let mut harness = Harness::new();
+        (0..8_000).for_each(|_| _ = harness.spawn_for_account(ALICE));
+        if has_neighbor {
+            harness.add_busy_neighbor();
+        }
+        let (start, awaited_serial) = Default::default();
+        let (first_hour, end_hour, period_hours, max_row_count) = (0, u64::MAX, 1, 1);
+        let query = UsageQuery {
+            account: None,
+            is_by_vat: true,
+            first_hour,
+            end_hour,
+            period_hours,
+            start,
+            max_row_count,
+            awaited_serial,
+        };
+        harness.apply(|vats, context| vats.query_usage(&query, context));
+        let mut step_count = 0;
+        while harness.vats.next_deadline() <= harness.clock.now {
+            harness.apply(|vats, context| vats.maintain_usage_log(context));
+            harness.run_iteration();
+            assert!(!has_neighbor || harness.vats.next_deadline() > Timestamp::ZERO, "the fold has left work");
+            step_count += 1;
+        }
+        step_count
+    };
+    let [idle_count, busy_count] = [false, true].map(count_immediate_steps);
+    assert!(idle_count > 70 && busy_count < 50, "{busy_count} steps ran at once, and {idle_count} on an idle thread");
 }
 
 fn count_output_of_one_second(harness: &mut Harness) -> usize {

@@ -180,29 +180,3 @@ fn credits_of_many_items_wait_for_the_window_of_their_destination() {
     assert_eq!(calls.map(|call| cluster.get_status(call)), [Some(Status::Ok); 3]);
     cluster.assert_nothing_waits();
 }
-
-/// A credit is a commit point, so it runs on delivery. Up to a window of slow ones precedes another account's message in a channel.
-#[test]
-#[should_panic(expected = "the other account's read has waited for 4 credits")]
-fn known_issue_credits_of_a_slow_account_do_not_delay_a_later_message_of_another() {
-    let mut cluster = Cluster::new();
-    let mint = cluster.create_ledger_with_supply(Supply::Items(ItemRange { first: 0, last: 99_999 }), false);
-    let treasury = cluster.call(&mint, "get_treasury", &NoArguments, &[]).get_reference();
-    let [destination, other_purse] = [(); 2]
-        .map(|()| cluster.call(&treasury, "withdraw", &(Amount::from_items([]), place_on(2)), &[]).get_reference());
-    let transfers = [0, 1, 2, 3].map(|index| {
-        let amount = Amount::from_items((0..4_096).map(|item| 8 * item + 2 * index));
-        cluster.start_call(get_caller(1), &treasury, "transfer", &(REFERENCE, amount), &[&destination])
-    });
-    cluster.account = OTHER_ACCOUNT;
-    let caller = VatId::new(ShardId(1), Role::Contract, 2);
-    let read = cluster.start_call(caller, &other_purse, "get_balance", &NoArguments, &[]);
-    cluster.shards[1].host.remaining_step_count = 0;
-    while cluster.get_status(read).is_none() {
-        cluster.run_slices();
-    }
-    cluster.stopped_shards.insert(2);
-    cluster.run_until_idle();
-    let count = transfers.into_iter().filter(|&call| cluster.get_status(call).is_some()).count();
-    assert!(count <= 1, "the other account's read has waited for {count} credits");
-}

@@ -35,7 +35,7 @@ impl Worker {
 
     pub fn handle_client_frame(&mut self, connection: ConnectionId, frame: Bytes, clock: Clock) {
         self.set_clock(clock);
-        self.clients.register_connection(connection);
+        let has_flooded = self.clients.register_connection(connection);
         let (mut reader, mut request_count) = (Reader::new(&frame), 0);
         while !reader.is_empty() {
             request_count += 1;
@@ -46,6 +46,7 @@ impl Worker {
                     let reason = format!("node {} is removed from the cluster", self.id.node());
                     return self.clients.send_response(connection, &ClientResponse::ProtocolError { reason });
                 }
+                Ok((request, _)) if has_flooded && self.exceeds_allowance(connection, &request) => request_count -= 1,
                 Ok((request, size_bytes)) => self.handle_client_request(connection, request, size_bytes),
                 Err(reason) => {
                     return self.clients.send_response(connection, &ClientResponse::ProtocolError { reason });
@@ -53,6 +54,14 @@ impl Worker {
             }
         }
         self.clients.record_requests(connection, request_count);
+    }
+
+    #[cold]
+    fn exceeds_allowance(&mut self, connection: ConnectionId, request: &ClientRequest) -> bool {
+        let ClientRequest::Session { request, .. } = request else { return false };
+        let sender = request.get_sender();
+        sender
+            .is_some_and(|(credential, _)| !self.clients.admit_request(connection, credential.session, self.clock.now))
     }
 
     /// Returns a connection whose requests are nearly all dropped, and for how long it should not be read.

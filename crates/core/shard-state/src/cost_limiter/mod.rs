@@ -16,10 +16,20 @@ use kenvat_protocol::{AccountId, HashMap, Timestamp};
 
 use self::budget::{Budget, HEAVY_COST_S, PERIOD, RECENT_HORIZON_S, get_decay, get_period};
 use self::delivery_counts::DeliveryCounts;
+use crate::SYSTEM_ACCOUNT;
 use crate::cost::{Credit, OUTPUT_BYTE_COST_NS};
 
-/// The part of the thread that the pool lends at least.
+/// The part of the thread that the pool lends at least, while that satisfies its borrowers.
 const MIN_POOL_RATE: f64 = 0.25;
+/// Replaces it after a recent debt, because a flood takes whatever is lent. The swaps of a cluster at 40% of its capacity are priced
+/// at about a third of each thread. See `journal/bugs/pool-doubles-the-load.md`.
+const MIN_EXHAUSTED_POOL_RATE: f64 = 1.0 / 16.0;
+/// The reservation of [`Payer::SYSTEM`], so that no flood delays the operator's reports or the removal of its own vats.
+const SYSTEM_RATE: f64 = 1.0 / 16.0;
+/// About the highest price of a step on the kernel thread. A higher one is that of a job or of bytes.
+const MAX_STEP_COST_S: f64 = 0.002;
+/// Overdrafts may grow at this multiple of the pool's rate. The pool must repay them, so no flood can sustain that.
+const OVERDRAFT_RATE_FACTOR: f64 = 2.0;
 /// The pool's rate is this, divided by the square root of the protected calls per second.
 const POOL_RATE_SCALE: f64 = 2.5;
 /// A higher rate counts as unlimited.
@@ -43,6 +53,9 @@ const UNPAID_WRITTEN_BYTES: u64 = 32 << 10;
 /// Equal shares repay equal debts at the same time. Those of at least this size end one after another, so that the work which follows
 /// them does not reach the disk at once.
 const LARGE_DEBT_S: f64 = 0.002;
+/// A larger debt is that of an indivisible step, such as an upload, and blocks its account's other work. The excess of the oldest is
+/// therefore repaid at [`MIN_POOL_RATE`], if the pool's rate is lower.
+const LONG_DEBT_S: f64 = 0.02;
 /// Bounds the wait after one very long turn.
 const MAX_DEBT_S: f64 = 1.0;
 /// Reservations stop growing while work without credit takes this part of the thread.
@@ -68,7 +81,7 @@ pub enum WorkKind {
     Requests,
     /// Its calls from other shards.
     Deliveries,
-    /// The expiries of its offers. The system account's are the removal of deleted vats and the scans of audits.
+    /// The expiries of its offers, and the ledger calls in its backlog.
     Background,
 }
 
@@ -78,6 +91,11 @@ impl WorkKind {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Payer(pub AccountId, pub WorkKind);
+
+impl Payer {
+    /// Pays for the removal of deleted vats, the folds of the usage log and the scans of audits.
+    pub const SYSTEM: Self = Self(SYSTEM_ACCOUNT, WorkKind::Background);
+}
 
 /// Identifies one debt. Work that has waited for it does not also wait for the next, or one shard could starve the thread's others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -129,8 +147,12 @@ pub struct CostLimiter {
     /// `None` while the pool is unlimited.
     pool_rate: Option<f64>,
     pool_balance: f64,
+    /// When the last debt stops counting as recent.
+    exhaustion_end: Timestamp,
     repaid_at: Timestamp,
     next_repayment: Timestamp,
+    /// What recent steps have added to the debts. It falls at [`OVERDRAFT_RATE_FACTOR`] times the pool's rate.
+    recent_overdraft: f64,
     /// The sum of [`Budget::recent_call_count`] over all payers.
     recent_call_count: f64,
     /// The protected calls of the current period, and of those before it.
@@ -185,18 +207,32 @@ impl CostLimiter {
         let confirmation_s = (CONFIRMATION_PERIOD_COUNT - 1) as f64 * PERIOD.as_secs_f64();
         let confirmed_rate = self.period_call_counts.into_iter().map(f64::from).sum::<f64>() / confirmation_s;
         let rate = POOL_RATE_SCALE / (recent_call_count.max(0.0) / RECENT_HORIZON_S).min(confirmed_rate).sqrt();
-        (rate < MAX_POOL_RATE).then_some(rate.max(MIN_POOL_RATE))
+        let is_exhausted = self.has_debts() || self.now < self.exhaustion_end;
+        (rate < MAX_POOL_RATE).then_some(rate.max(if is_exhausted { MIN_EXHAUSTED_POOL_RATE } else { MIN_POOL_RATE }))
     }
 
     fn update_pool_rate(&mut self) {
-        self.pool_rate =
-            if self.is_log_flooded() { Some(MIN_POOL_RATE) } else { self.get_pool_rate(self.recent_call_count) };
+        self.pool_rate = self.get_pool_rate(self.recent_call_count);
+        if self.is_log_flooded() {
+            self.pool_rate = Some(self.pool_rate.unwrap_or(MAX_POOL_RATE).min(MIN_POOL_RATE));
+        }
     }
 
     /// Divides what the pool has gained: half of it equally among the debts, and half to the oldest, so that a large one ends soon.
     fn repay_debts(&mut self) {
         let (now, rate) = (self.now, self.pool_rate.unwrap_or(MAX_POOL_RATE));
-        self.pool_balance += rate * (now - std::mem::replace(&mut self.repaid_at, now)).as_secs_f64();
+        let gain = rate * (now - std::mem::replace(&mut self.repaid_at, now)).as_secs_f64();
+        self.pool_balance += gain;
+        let long_debts = self.debts.iter().filter(|(payer, _)| self.budgets[payer].balance < -LONG_DEBT_S);
+        if let Some((_, payer)) = long_debts.map(|(payer, (id, _))| (id, payer)).min() {
+            let balance = &mut self.budgets.get_mut(payer).expect("a payer with a debt has a budget").balance;
+            *balance = (*balance + gain * (MIN_POOL_RATE / rate - 1.0).max(0.0)).min(-LONG_DEBT_S);
+        }
+        self.recent_overdraft =
+            self.pool_rate.map_or(0.0, |_| (self.recent_overdraft - OVERDRAFT_RATE_FACTOR * gain).max(0.0));
+        if self.has_debts() {
+            self.exhaustion_end = now + RECENT_TIMEOUT;
+        }
         let debt_count = self.debts.len().max(1) as f64;
         let half_gain = (self.pool_balance - POOL_RESERVE_S).max(0.0) / 2.0;
         let unpaid_debts = self.debts.iter().filter(|(payer, _)| self.budgets[payer].balance < 0.0);
@@ -233,6 +269,9 @@ impl CostLimiter {
             }
             wait_s = wait_s.min((self.release_time - now).as_secs_f64());
         }
+        if self.recent_overdraft > MAX_STEP_COST_S {
+            wait_s = 0.0;
+        }
         self.pool_balance = self.pool_balance.clamp(0.0, POOL_RESERVE_S + rate * POOL_BURST_S);
         self.next_repayment = now + Duration::from_secs_f64(wait_s).max(MIN_REPAYMENT_INTERVAL);
     }
@@ -242,7 +281,8 @@ impl CostLimiter {
     /// `get_configured_rate` returns the nanoseconds per second that the operator has reserved for the account.
     #[inline]
     pub fn charge_cost(&mut self, payer: Payer, cost: Duration, credit: Credit, get_configured_rate: impl Fn() -> u64) {
-        let (now, cost, get_rate) = (self.now, cost.as_secs_f64(), || get_configured_rate() as f64 * 1e-9);
+        let (now, cost) = (self.now, cost.as_secs_f64());
+        let get_rate = || if payer == Payer::SYSTEM { SYSTEM_RATE } else { get_configured_rate() as f64 * 1e-9 };
         if payer.1 == WorkKind::Turns && self.last_account.replace(payer.0).is_some_and(|account| account != payer.0) {
             self.account_changed_at = Some(now);
         }
@@ -274,7 +314,7 @@ impl CostLimiter {
             self.period_call_counts[0] += 1;
         }
         if is_overdrawn {
-            self.borrow_from_pool(payer);
+            self.borrow_from_pool(payer, cost);
         }
     }
 
@@ -300,7 +340,8 @@ impl CostLimiter {
         self.get_pool_rate(other_count).is_none()
     }
 
-    fn borrow_from_pool(&mut self, payer: Payer) {
+    /// `cost` is what the step that has overdrawn the budget has just been charged.
+    fn borrow_from_pool(&mut self, payer: Payer, cost: f64) {
         let is_unlimited = self.pool_rate.is_none() || (self.is_alone(payer.0) && !self.is_log_flooded());
         let (now, budget) = (self.now, self.budgets.get_mut(&payer).expect("the payer has just been charged"));
         let was_deferred = budget.was_deferred_within(RECENT_TIMEOUT, now);
@@ -314,6 +355,11 @@ impl CostLimiter {
         budget.balance = (budget.balance + loan).max(-MAX_DEBT_S);
         if budget.balance < 0.0 {
             budget.deferred_at = Some(now);
+            // Deliveries run in spite of a debt, so the pool does not bound their overdrafts.
+            if payer.1 != WorkKind::Deliveries {
+                let overdraft = cost.min(-budget.balance).min(MAX_STEP_COST_S);
+                self.recent_overdraft = (self.recent_overdraft + overdraft).min(2.0 * MAX_STEP_COST_S);
+            }
             self.debt_count += 1;
             self.debts.entry(payer).or_insert((DebtId(self.debt_count), false)).1 |= budget.balance <= -LARGE_DEBT_S;
             self.next_repayment = self.next_repayment.min(now + MIN_REPAYMENT_INTERVAL);
@@ -328,7 +374,7 @@ impl CostLimiter {
         budget.advance += amount.as_secs_f64();
         if budget.balance < 0.0 {
             self.mark_heavy(payer.0);
-            self.borrow_from_pool(payer);
+            self.borrow_from_pool(payer, 0.0);
         }
     }
 
@@ -344,6 +390,42 @@ impl CostLimiter {
     #[inline]
     pub fn find_debt(&self, payer: Payer) -> Option<DebtId> {
         self.debts.get(&payer).map(|&(id, _)| id)
+    }
+
+    /// Returns whether a step of `payer` that no client waits for must not start before [`Self::next_deadline`].
+    ///
+    /// A step is charged after it has run, so each account can run one without funds. This spreads those of many accounts over time.
+    #[inline]
+    pub fn must_postpone_step(&self, payer: Payer) -> bool {
+        let get_balance = |&(mut budget): &Budget| {
+            budget.add_income(0.0, self.now);
+            budget.balance
+        };
+        self.are_overdrafts_exhausted() && self.budgets.get(&payer).map_or(0.0, get_balance) < MAX_STEP_COST_S
+    }
+
+    /// Returns false if [`Self::must_postpone_step`] is false for every payer.
+    #[inline]
+    pub fn are_overdrafts_exhausted(&self) -> bool {
+        self.recent_overdraft > MAX_STEP_COST_S
+    }
+
+    /// Returns when the next step of [`Payer::SYSTEM`] is due. Beside others' calls that is never [`Timestamp::ZERO`], which
+    /// would make the worker leave its rounds.
+    pub fn get_system_deadline(&self) -> Timestamp {
+        match self.pool_rate {
+            None => Timestamp::ZERO,
+            Some(_) if self.debts.contains_key(&Payer::SYSTEM) => self.next_repayment,
+            Some(_) => self.now,
+        }
+    }
+
+    /// Returns whether the reservation of `payer` has room for any step, or clients and offers have brought the credit for its work.
+    pub fn is_covered(&self, payer: Payer) -> bool {
+        self.budgets.get(&payer).is_some_and(|budget| {
+            budget.get_excess(get_period(self.now)) <= -MAX_STEP_COST_S
+                || budget.period_cost <= budget.period_credit - budget.period_prepaid
+        })
     }
 
     #[inline]
@@ -371,8 +453,10 @@ impl CostLimiter {
     pub fn estimate_wait(&self, payer: Payer) -> Duration {
         let Some(pool_rate) = self.pool_rate.filter(|_| self.debts.contains_key(&payer)) else { return Duration::ZERO };
         let budget = &self.budgets[&payer];
-        let rate = budget.get_reserved_rate() + pool_rate / self.debts.len() as f64;
-        Duration::from_secs_f64((-budget.balance).max(0.0) / rate)
+        let (debt, get_rate) =
+            ((-budget.balance).max(0.0), |rate: f64| budget.get_reserved_rate() + rate / self.debts.len() as f64);
+        let excess_wait_s = (debt - LONG_DEBT_S).max(0.0) / get_rate(pool_rate.max(MIN_POOL_RATE));
+        Duration::from_secs_f64(excess_wait_s + debt.min(LONG_DEBT_S) / get_rate(pool_rate))
     }
 
     /// Returns whether the reservation of `payer` covers its recent use, and [`MIN_RESERVED_S`] more.
@@ -433,7 +517,7 @@ impl CostLimiter {
     /// Records the text of a turn's log entries. Returns whether that exceeds [`LOG_BURST`].
     pub fn record_log_bytes(&mut self, size_bytes: u64) -> bool {
         if self.is_log_flooded() {
-            self.pool_rate = Some(MIN_POOL_RATE);
+            self.update_pool_rate();
             return true;
         }
         self.log_recovery_time = self.now.max(self.log_recovery_time) + Duration::from_micros(size_bytes);

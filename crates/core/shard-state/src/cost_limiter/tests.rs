@@ -60,7 +60,7 @@ fn own_earlier_calls_do_not_limit_an_account() {
 fn more_accounts_gain_nothing() {
     for flood_count in [1, 8, 500] {
         let rate = create_established_model(flood_count).run_for(3_000, |_| {});
-        assert!((0.24..0.31).contains(&rate), "{flood_count} accounts use {rate}");
+        assert!((0.06..0.125).contains(&rate), "{flood_count} accounts use {rate}");
     }
 }
 
@@ -75,7 +75,7 @@ fn calls_of_clients_can_grow_at_once_during_a_flood() {
 #[test]
 fn lasting_floods_earn_a_bounded_reservation() {
     let mut model = create_established_model(8);
-    model.run_for(200_000, |_| {});
+    model.run_for(300_000, |_| {});
     let rate = model.run_for(10_000, |_| {});
     assert!((0.4..0.6).contains(&rate), "the floods use {rate}");
 }
@@ -104,7 +104,7 @@ fn backlog_of_a_failover_runs_at_once_but_known_floods_stay_limited() {
         limiter.charge_cost(payer, 400 * MICROSECOND, Credit::NONE, || 0);
         assert_eq!(limiter.find_debt(payer), None);
     });
-    assert!(rate < 0.31, "the floods use {rate}");
+    assert!(rate < 0.09, "the floods use {rate}");
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn equal_large_debts_end_one_after_another() {
     assert_eq!(model.limiter.get_affordable_bytes(payers[0]), UNPAID_WRITTEN_BYTES);
     assert!(model.limiter.get_affordable_bytes(HONEST) > 1 << 20);
     let mut debt_count = payers.len();
-    model.run_for(1_500, |limiter| {
+    model.run_for(6_000, |limiter| {
         let previous_count = std::mem::replace(&mut debt_count, limiter.debts.len());
         assert!(previous_count - debt_count <= 1, "{previous_count} debts became {debt_count}");
     });
@@ -156,6 +156,18 @@ fn one_large_write_blocks_its_account_only_briefly() {
     model.limiter.charge_cost(payer, get_output_cost(8 << 20), CLIENT_CALL_CREDIT, || 0);
     model.run_for(10_000, |_| {});
     assert!(model.limiter.find_debt(payer).is_none(), "the account still waits after 10 s");
+}
+
+#[test]
+fn system_work_keeps_its_rate_beside_floods() {
+    let (mut model, mut step_count) = (create_established_model(100), 0);
+    model.run_for(2_000, |limiter| {
+        if limiter.find_debt(Payer::SYSTEM).is_none() {
+            limiter.charge_cost(Payer::SYSTEM, 500 * MICROSECOND, Credit::NONE, || 0);
+            step_count += 1;
+        }
+    });
+    assert!((240..400).contains(&step_count), "{step_count} steps");
 }
 
 #[test]

@@ -153,6 +153,11 @@ impl UsageLog {
         first_serial < end_serial || end_serial < self.awaited_serial || self.tail.size_bytes >= FOLDED_BYTES
     }
 
+    /// Returns whether the journal grows faster than paced steps fold it.
+    pub fn is_fold_overdue(&self) -> bool {
+        self.tail.size_bytes >= 2 * FOLDED_BYTES
+    }
+
     /// The caller must hold the answer until the open batch has committed.
     pub fn answer_query(
         &mut self,

@@ -9,7 +9,7 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::{Role, ShardId, Timestamp, VatId, tables};
 use kenvat_shard_state::cost::Credit;
 use kenvat_shard_state::keys::scan_keys;
-use kenvat_shard_state::{CostLimiter, MessageSink, Payer, SYSTEM_ACCOUNT, StateOverlay, WorkKind};
+use kenvat_shard_state::{CostLimiter, MessageSink, Payer, SYSTEM_ACCOUNT, StateOverlay};
 
 use super::lifecycle::create_deleted_refusal;
 use crate::state::batches::{BatchNumber, BatchTracker};
@@ -21,9 +21,11 @@ pub const ALL_SECTIONS: u64 = 0;
 const STEP_KEY_COUNT: usize = 512;
 const STEP_VALUE_BYTES: usize = 512 << 10;
 const KEY_COST: Duration = Duration::from_nanos(500);
+const SCAN_COST: Duration = Duration::from_micros(10);
+/// A step starts no further scan once it has cost this much.
+const STEP_COST: Duration = Duration::from_micros(100);
 /// A vat may have collected unanswered calls for hours, and their replies can all go to one shard.
 const REPLY_COST: Duration = Duration::from_micros(10);
-const PAYER: Payer = Payer(SYSTEM_ACCOUNT, WorkKind::Background);
 
 struct Job {
     key: StateKey,
@@ -98,15 +100,32 @@ impl Reclamation {
     pub fn run_step(
         &mut self,
         shard: ShardId,
+        batches: &BatchTracker,
         limiter: &mut CostLimiter,
         state: &mut dyn StateReader,
         overlay: &mut StateOverlay,
         sink: &mut dyn MessageSink,
     ) -> Result<(), StateError> {
-        if limiter.find_debt(PAYER).is_some() {
-            self.paused_until = limiter.next_deadline();
-            return Ok(());
+        if limiter.find_debt(Payer::SYSTEM).is_none() {
+            // Most vats are small, and a slice for each would make as many batches.
+            let mut cost = Duration::ZERO;
+            while cost < STEP_COST && self.jobs.front().is_some_and(|job| batches.is_committed(job.batch)) {
+                cost += self.delete_keys(shard, state, overlay, sink)?;
+            }
+            limiter.charge_cost(Payer::SYSTEM, cost, Credit::NONE, || 0);
         }
+        self.paused_until = limiter.get_system_deadline();
+        Ok(())
+    }
+
+    /// Advances the first job, and returns the price of that.
+    fn delete_keys(
+        &mut self,
+        shard: ShardId,
+        state: &mut dyn StateReader,
+        overlay: &mut StateOverlay,
+        sink: &mut dyn MessageSink,
+    ) -> Result<Duration, StateError> {
         let mut job = self.jobs.pop_front().expect("a job is runnable");
         let vat = decode_vat(shard, job.key.parts[1]);
         let (mut key_count, mut value_bytes, mut next_key, mut reply_targets) = (0, 0, None, None);
@@ -126,8 +145,7 @@ impl Reclamation {
         })?;
 
         let reply_targets = reply_targets.transpose()?.unwrap_or_default();
-        let cost = KEY_COST * key_count as u32 + REPLY_COST * reply_targets.len() as u32;
-        limiter.charge_cost(PAYER, cost, Credit::NONE, || 0);
+        let cost = SCAN_COST + KEY_COST * key_count as u32 + REPLY_COST * reply_targets.len() as u32;
         for target in reply_targets {
             let refusal = create_deleted_refusal(vat);
             sink.send(Message::new_error_reply(vat, SYSTEM_ACCOUNT, target, refusal.status, refusal.reason));
@@ -139,6 +157,6 @@ impl Reclamation {
             }
             None => overlay.delete(job.key),
         }
-        Ok(())
+        Ok(cost)
     }
 }

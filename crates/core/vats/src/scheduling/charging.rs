@@ -24,7 +24,7 @@ const JOB_ADVANCES: [Duration; 2] = [Duration::from_millis(10), Duration::from_m
 /// An ordinary job blocks the lane of all accounts, so its time counts this many times more.
 const LANE_COST_FACTOR: u32 = 2;
 /// An upgrade blocks its vat while it rewrites the whole heap, so the transfer costs one part in this many.
-const TRANSFER_COST_DIVISOR: u32 = 8;
+const TRANSFER_COST_DIVISOR: u32 = 16;
 
 impl Shared {
     /// Charges `payer` for work of the contract `vat`, or of [`NO_VAT`].
@@ -100,6 +100,20 @@ impl Dispatcher<'_, '_> {
     pub fn has_debt(&self) -> bool {
         !is_system_contract(self.vat.id)
             && self.context.runtime.cost_limiter.find_debt(Payer(self.vat.record.account, WorkKind::Turns)).is_some()
+    }
+
+    /// Returns whether the vat's next step, which no client has requested, must wait for other accounts' overdrafts. The vat is
+    /// then scheduled again.
+    #[inline]
+    pub fn postpone_step(&mut self) -> bool {
+        let payer = Payer(self.vat.record.account, WorkKind::Turns);
+        let is_postponed =
+            self.context.runtime.cost_limiter.must_postpone_step(payer) && !is_system_contract(self.vat.id);
+        if is_postponed {
+            self.shared.scheduling.is_step_postponed = true;
+            self.shared.schedule_vat(self.vat);
+        }
+        is_postponed
     }
 
     #[inline]

@@ -23,7 +23,7 @@ use crate::residency::instance::Instance;
 use crate::state::timers::Timer;
 use crate::state::vat::{InboxKind, Vat, VatState, Wait};
 use crate::wasm_ledger::ledger_messages::{check_auditor_facet, check_ledger_arguments, create_transfer_reversal};
-use crate::{Shared, StateImporter, VatContext, Vats};
+use crate::{Shared, StateImporter, VatContext, VatRuntime, Vats};
 
 /// A vat keeps running until it has used this much fuel, while its memory is in the cache.
 const QUANTUM_FUEL: u64 = 250_000;
@@ -58,10 +58,9 @@ impl Vats {
         let now = context.clock.now;
         let initial_load_count = self.shared.counters.load_count;
         let Shared { scheduling, accounts, .. } = &mut self.shared;
-        context.runtime.cost_limiter.advance_time(now);
-        scheduling
-            .scheduler
-            .begin_slice(context.runtime.options.slice_fuel / GROUP_SLICE_DIVISOR, &context.runtime.cost_limiter);
+        let VatRuntime { cost_limiter, thread_shares, options, .. } = &mut *context.runtime;
+        cost_limiter.advance_time(now);
+        scheduling.scheduler.begin_slice(options.slice_fuel / GROUP_SLICE_DIVISOR, cost_limiter, thread_shares);
         accounts.save_due_counters(now);
         if self.shared.pause.is_none() {
             self.wake_vats(context)?;
@@ -104,7 +103,12 @@ impl Vats {
             }
             let fuel_used = dispatcher.fuel_used;
             remaining_fuel = remaining_fuel.saturating_sub(fuel_used);
-            self.shared.scheduling.scheduler.charge_group(group, fuel_used, &context.runtime.cost_limiter);
+            let (scheduling, cost_limiter) = (&mut self.shared.scheduling, &context.runtime.cost_limiter);
+            if std::mem::take(&mut scheduling.is_step_postponed) {
+                scheduling.scheduler.postpone_group(group, fuel_used, cost_limiter);
+            } else {
+                scheduling.scheduler.charge_group(group, fuel_used, cost_limiter);
+            }
             if !vat.is_scheduled && vat.wait.is_none() {
                 self.shared.scheduling.blocked_inputs.finish_retry(id, InputSource::All);
             }
@@ -118,9 +122,10 @@ impl Vats {
                 self.shared.work_meter.start_step(None);
             }
         }
+        self.shared.scheduling.scheduler.end_slice(&mut context.runtime.thread_shares);
         let Shared { reclamation, batches, overlay, shard, pause, .. } = &mut self.shared;
         if reclamation.next_deadline(batches) <= now && pause.is_none() {
-            reclamation.run_step(*shard, &mut context.runtime.cost_limiter, context.state, overlay, sink)?;
+            reclamation.run_step(*shard, batches, &mut context.runtime.cost_limiter, context.state, overlay, sink)?;
         }
         self.evict_vats(now, self.shared.counters.load_count - initial_load_count);
         self.shared.work_meter.start_phase();
@@ -247,10 +252,14 @@ impl Dispatcher<'_, '_> {
         }
         self.vat.is_timer_next ^= true;
         // The first attempt can start a wait, such as for the job that maps the heap. The second could replace that wait.
-        if self.vat.is_timer_next {
-            return Ok(self.run_next_timer()? || (self.vat.wait.is_none() && self.run_next_message()?));
-        }
-        Ok(self.run_next_message()? || (self.vat.wait.is_none() && self.run_next_timer()?))
+        let has_run = if self.vat.is_timer_next {
+            self.run_next_timer()? || (self.vat.wait.is_none() && self.run_next_message()?)
+        } else {
+            self.run_next_message()? || (self.vat.wait.is_none() && self.run_next_timer()?)
+        };
+        // If one kind of input is postponed, the other still runs.
+        self.shared.scheduling.is_step_postponed &= !has_run;
+        Ok(has_run)
     }
 
     fn run_next_timer(&mut self) -> Result<bool, StateError> {
@@ -265,7 +274,10 @@ impl Dispatcher<'_, '_> {
             self.vat.has_due_timers = false;
             return Ok(false);
         };
-        timers.update_timer(timer, None);
+        if timer != Timer::CONTINUATION && self.postpone_step() {
+            return Ok(false);
+        }
+        self.vat.get_instance().get_timers(id).update_timer(timer, None);
         let turn = Turn::new(Trigger::Timer(timer, account));
         if timer == Timer::CONTINUATION
             && let max_fuel = self.get_turn_budget().limits.max_fuel
@@ -294,6 +306,13 @@ impl Dispatcher<'_, '_> {
             self.shared.block_message(self.vat, source, &message);
             self.schedule_retry(InputSource::Sender(sender), &"the answers to the rights to reply in it have no space");
             return Ok(true);
+        }
+        if sender.role() == Some(Role::Contract)
+            && matches!(message.kind, MessageKind::Call { .. })
+            && self.postpone_step()
+        {
+            self.shared.retain_message(self.vat, source, &message);
+            return Ok(false);
         }
         self.charge_message_copy(&message);
         if let Some(refusal) = self.find_refusal(&message) {

@@ -8,6 +8,7 @@ pub mod job_queues;
 pub mod jobs;
 pub mod prefetch;
 pub mod scheduler;
+pub mod thread_shares;
 pub mod wakeups;
 
 use std::collections::BTreeSet;
@@ -23,22 +24,28 @@ use self::wakeups::Wakeups;
 /// The vats that can run now, and the events for which the others wait.
 pub struct Scheduling {
     pub scheduler: Scheduler,
+    /// Whether the running vat's quantum has ended because the cost limiter has postponed its next step.
+    pub is_step_postponed: bool,
     pub wakeups: Wakeups,
     /// The timeouts of upgrades that wait for tasks.
     pub drain_deadlines: BTreeSet<(Timestamp, VatId)>,
     pub blocked_inputs: BlockedInputs,
     /// When the ledger service next has work.
     pub service_deadline: Option<Timestamp>,
+    /// When the usage log may take its next step, if it has one.
+    pub fold_deadline: Timestamp,
 }
 
 impl Scheduling {
     pub fn open(shard: ShardId, state: &mut dyn StateReader) -> Result<Self, StateError> {
         Ok(Self {
             scheduler: Scheduler::default(),
+            is_step_postponed: false,
             wakeups: Wakeups::open(shard, state)?,
             drain_deadlines: BTreeSet::new(),
             blocked_inputs: BlockedInputs::default(),
             service_deadline: None,
+            fold_deadline: Timestamp::ZERO,
         })
     }
 

@@ -11,6 +11,8 @@ use kenvat_sandbox::prefetch_line;
 use kenvat_shard_state::{CostLimiter, DebtId, Payer, Priority, WorkKind, is_system_contract};
 use smallvec::SmallVec;
 
+use super::thread_shares::{ShardShare, ThreadShares};
+
 /// About as many cache misses as a core can overlap in one loop.
 pub const PREDICTED_VAT_COUNT: usize = 16;
 
@@ -48,13 +50,16 @@ pub struct Scheduler {
     /// The runnable groups that [`Self::predict_vats`] has moved out of `runnable_groups`, in ascending order.
     predicted_groups: VecDeque<(u64, GroupId)>,
     deferred_groups: Vec<(GroupId, DebtId)>,
-    /// When one of `deferred_groups` may be able to run.
+    /// The groups whose next step the limiter has postponed, each after its virtual fuel.
+    postponed_groups: Vec<(u64, GroupId)>,
+    /// When one of `deferred_groups` or `postponed_groups` may be able to run.
     resume_time: Timestamp,
     slice_count: u64,
     /// The most that one group uses of a slice with [`Priority::ContractDriven`].
     max_group_fuel: u64,
-    /// The groups that have done so, each after its virtual fuel.
+    /// The groups that have done so, or have used their share of the thread, each after its virtual fuel.
     yielded_groups: Vec<(u64, GroupId)>,
+    share: ShardShare,
     /// The virtual fuel of the group that ran last. A group resumes no lower, so idle time earns it no credit.
     virtual_fuel: u64,
 }
@@ -100,10 +105,14 @@ impl Scheduler {
     }
 
     /// Makes the groups runnable whose debts are repaid.
-    pub fn begin_slice(&mut self, max_group_fuel: u64, limiter: &CostLimiter) {
+    pub fn begin_slice(&mut self, max_group_fuel: u64, limiter: &CostLimiter, shares: &mut ThreadShares) {
         (self.slice_count, self.max_group_fuel) = (self.slice_count + 1, max_group_fuel);
+        self.share.begin_slice(shares);
         let resume_group = |(virtual_fuel, id): (u64, _)| Reverse((virtual_fuel.max(self.virtual_fuel), id));
         self.runnable_groups.extend(self.yielded_groups.drain(..).map(resume_group));
+        if !limiter.are_overdrafts_exhausted() {
+            self.runnable_groups.extend(self.postponed_groups.drain(..).map(resume_group));
+        }
         for (id, _) in
             self.deferred_groups.extract_if(.., |(id, debt)| limiter.find_debt(id.get_payer()) != Some(*debt))
         {
@@ -114,7 +123,15 @@ impl Scheduler {
         self.resume_time = limiter.next_deadline();
     }
 
-    /// Removes the next vat. [`Self::charge_group`] must follow for the returned group.
+    /// Tells the thread's other shards about the groups that the slice has left runnable.
+    #[inline]
+    pub fn end_slice(&mut self, shares: &mut ThreadShares) {
+        let queued_groups = self.runnable_groups.iter().map(|entry| &entry.0);
+        let groups = queued_groups.chain(&self.predicted_groups).chain(&self.yielded_groups);
+        self.share.end_slice(groups.map(|(_, id)| id.owner), shares);
+    }
+
+    /// Removes the next vat. [`Self::charge_group`] or [`Self::postpone_group`] must follow for the returned group.
     pub fn pop_vat(&mut self, limiter: &CostLimiter) -> Option<(GroupId, VatId)> {
         self.insert_new_vats();
         loop {
@@ -123,12 +140,15 @@ impl Scheduler {
                 self.runnable_groups.pop();
             }
             let group = self.groups.get_mut(&id).expect("a runnable group exists");
-            if group.slice_use > (self.slice_count, self.max_group_fuel) {
+            let is_limited = || !id.is_system && !limiter.is_covered(id.get_payer());
+            if group.slice_use > (self.slice_count, self.max_group_fuel) || self.share.must_yield(id.owner, is_limited)
+            {
                 self.yielded_groups.push((virtual_fuel, id));
                 continue;
             }
-            let is_due = std::mem::take(&mut group.has_waited) || id.is_system;
-            if !is_due && let Some(debt) = limiter.find_debt(id.get_payer()) {
+            if !(group.has_waited || id.is_system)
+                && let Some(debt) = limiter.find_debt(id.get_payer())
+            {
                 self.deferred_groups.push((id, debt));
                 self.resume_time = limiter.next_deadline();
                 continue;
@@ -157,6 +177,15 @@ impl Scheduler {
         self.predicted_groups.iter().filter_map(|(_, id)| self.groups[id].vats.front().copied()).collect()
     }
 
+    /// Like [`Self::charge_group`], for a group whose next step [must be postponed](CostLimiter::must_postpone_step).
+    #[cold]
+    pub fn postpone_group(&mut self, id: GroupId, fuel: u64, limiter: &CostLimiter) {
+        self.insert_new_vats();
+        self.groups.get_mut(&id).expect("the group is running").has_waited &= fuel == 0;
+        self.postponed_groups.push((self.virtual_fuel + fuel, id));
+        self.resume_time = limiter.next_deadline();
+    }
+
     pub fn charge_group(&mut self, id: GroupId, fuel: u64, limiter: &CostLimiter) {
         self.insert_new_vats();
         let group = self.groups.get_mut(&id).expect("the group is running");
@@ -165,8 +194,8 @@ impl Scheduler {
             group.slice_use = group.slice_use.max((self.slice_count, 0));
             group.slice_use.1 += fuel;
         }
-        group.virtual_fuel = self.virtual_fuel + priority.get_weight() * fuel;
-        group.is_active = !group.vats.is_empty();
+        group.virtual_fuel = self.virtual_fuel + priority.get_weight() * self.share.charge_fuel(id.owner, fuel);
+        (group.is_active, group.has_waited) = (!group.vats.is_empty(), false);
         if group.is_active {
             self.runnable_groups.push(Reverse((group.virtual_fuel, id)));
         }
@@ -189,7 +218,8 @@ impl Scheduler {
 
     pub fn next_deadline(&self) -> Timestamp {
         if self.new_vats.is_empty() && self.yielded_groups.is_empty() && self.peek_group().is_none() {
-            if self.deferred_groups.is_empty() { Timestamp::MAX } else { self.resume_time }
+            let is_waiting = !self.deferred_groups.is_empty() || !self.postponed_groups.is_empty();
+            if is_waiting { self.resume_time } else { Timestamp::MAX }
         } else {
             Timestamp::ZERO
         }
@@ -236,7 +266,7 @@ mod tests {
                 if time_ms == 1_000 {
                     scheduler.push_vat(account, vat);
                 }
-                scheduler.begin_slice(u64::MAX, &limiter);
+                scheduler.begin_slice(u64::MAX, &limiter, &mut ThreadShares::default());
                 while let Some((group, vat)) = scheduler.pop_vat(&limiter) {
                     limiter.charge_cost(group.get_payer(), cost, Credit::NONE, || 0);
                     scheduler.push_vat(account, vat);
@@ -245,10 +275,7 @@ mod tests {
                 }
             }
         }
-        // A quarter of 9 s pays for 225 turns on each shard.
-        assert!(
-            (225..300).contains(&turn_counts[0]) && turn_counts[0].abs_diff(turn_counts[1]) <= 5,
-            "{turn_counts:?}"
-        );
+        // The pool falls from a fifth to a twelfth of the thread, and a tenth of 9 s pays for 90 turns on each shard.
+        assert!((90..150).contains(&turn_counts[0]) && turn_counts[0].abs_diff(turn_counts[1]) <= 5, "{turn_counts:?}");
     }
 }

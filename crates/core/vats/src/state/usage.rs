@@ -1,11 +1,16 @@
 //! The vats' side of the shard's [`kenvat_shard_state::UsageLog`].
 
+use std::time::Duration;
+
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::usage::{HOUR_US, NO_VAT, UsageAnswer, UsageCounters, UsageQuery};
-use kenvat_protocol::{AccountId, VatId};
-use kenvat_shard_state::{Usage, is_system_contract};
+use kenvat_protocol::{AccountId, Timestamp, VatId};
+use kenvat_shard_state::cost::Credit;
+use kenvat_shard_state::{Payer, Usage, is_system_contract};
 
 use crate::{Shared, VatContext, Vats};
+
+const FOLD_STEP_COST: Duration = Duration::from_micros(300);
 
 impl Shared {
     /// Counts work of `vat` for the loaded `account`.
@@ -39,19 +44,22 @@ impl Vats {
     #[inline]
     pub fn maintain_usage_log(&mut self, context: &mut VatContext) -> Result<(), StateError> {
         let format_version = self.get_format_version(context.runtime);
-        let Shared { usage_log, clock, overlay, accounts, .. } = &mut self.shared;
+        let Shared { usage_log, clock, overlay, accounts, scheduling, .. } = &mut self.shared;
         if accounts.is_size_rewind_due() {
             accounts.rewind_sizes(clock.time_us(), context.state)?;
         }
         if !usage_log.is_step_due() {
             return Ok(());
         }
-        // No step of the wall clocks advances the steady time.
-        usage_log.run_step(
-            clock.time_us().min(clock.get_steady_time_us()) / HOUR_US,
-            format_version,
-            overlay,
-            context.state,
-        )
+        let limiter = &mut context.runtime.cost_limiter;
+        if limiter.find_debt(Payer::SYSTEM).is_none() || usage_log.is_fold_overdue() {
+            // No step of the wall clocks advances the steady time.
+            let current_hour = clock.time_us().min(clock.get_steady_time_us()) / HOUR_US;
+            usage_log.run_step(current_hour, format_version, overlay, context.state)?;
+            limiter.charge_cost(Payer::SYSTEM, FOLD_STEP_COST, Credit::NONE, || 0);
+        }
+        scheduling.fold_deadline =
+            if usage_log.is_fold_overdue() { Timestamp::ZERO } else { limiter.get_system_deadline() };
+        Ok(())
     }
 }
