@@ -24,8 +24,6 @@ the whole table of lines.
 **A wrong first fix.** Results first got all getters of their class. An independent test then took a purse through a `private` getter, behind an interface that did not declare it
 (`script_getter_leaks_private_purse`; the test is "a result reveals no getter of its class"). The encoder does not know a result's declared type, so it now sends none.
 
-**The second fix.** The build lists, for each served method, the names that its result type declares and that are public getters of some class. Only for such a method, the runtime copies the result with those
-getters as fields. A private getter with one of those names fails the build. The test is "a result has the declared fields that its class implements as getters".
-
-**Open.** The arguments of a call, the result for `sendReply` and an exported state have no declared type at run time, and still lack such a field:
-`known_issue_argument_has_a_declared_field_that_its_class_implements_as_a_getter`.
+**The second fix.** For each result, list of arguments and state, the build finds the declared fields that have the name of a public getter of some class. Only if there is one, the runtime copies the value with those
+getters as fields. A list of names for the whole value was tried first, but would have added fields where the receiver's type refuses them, so the description follows the type. A private getter with one of those names fails the
+build. The tests are "a result has the declared fields that its class implements as getters" and the next one.

@@ -2,6 +2,7 @@
 
 import type { Attestation, OneWay, Reference, Reply } from "../src/types.js";
 import { checkSyscall, KenvatError, logError, sendErrorReply } from "./errors.js";
+import { readGetters } from "./getters.js";
 import { ANY_TYPE, host, type RemoteMethod, Syscall, type Word } from "./host.js";
 import { convertKeyedCall } from "./names.js";
 import { encodeRelayId, getOwnReply, sendReply, toReference } from "./replies.js";
@@ -13,6 +14,8 @@ type Submit = (target: Reference, method: RemoteMethod, values: unknown[]) => un
 const FORWARDED_FLAG = 8;
 /** In the schema, it marks a method that takes its idempotency key first. */
 const KEYED_FLAG = 256;
+/** The flags of a method also have the description of its arguments' getters, times this. */
+const GETTERS_FACTOR = 512;
 /** Code that inspects an object reads these. `await reference` must not call a remote `then`. */
 const INSPECTED_NAMES = ["then", "toJSON"];
 
@@ -44,6 +47,11 @@ function passReply(action: "forward" | "relay", reply: Reply<never> | undefined)
 function submitCall(submit: Submit, target: Reference, method: RemoteMethod, values: unknown[]): unknown {
   // Null would not select a parameter's default.
   while (values.length && values[values.length - 1] === undefined) values.pop();
+  if (method[2] >= GETTERS_FACTOR) {
+    const [wireName, resultType, flags] = method;
+    values = readGetters(values, Math.floor(flags / GETTERS_FACTOR));
+    method = [wireName, resultType, flags % GETTERS_FACTOR];
+  }
   if (!(method[2] & KEYED_FLAG)) return submit(target, method, values);
   const [wireName, ledgerValues] = convertKeyedCall(method[0], values);
   return submit(target, [wireName, method[1], method[2] ^ KEYED_FLAG], ledgerValues);

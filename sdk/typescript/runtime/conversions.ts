@@ -1,10 +1,5 @@
 // The parts of the engine's encoder and decoder that need JavaScript's own classes.
 
-import { host } from "./host.js";
-
-/** Beyond this, the encoder refuses a value. */
-const MAX_COPY_DEPTH = 65;
-
 export function createSet(items: unknown[]): Set<unknown> {
   return new Set(items);
 }
@@ -40,30 +35,6 @@ export function listItems(value: unknown): unknown[] {
   const parts: unknown[] = [];
   value.forEach((item, key) => parts.push(key, item));
   return parts;
-}
-
-function copyWithGetters(value: unknown, names: string[], depth: number): unknown {
-  if (typeof value !== "object" || !value || host.isReference(value)) return value;
-  if (depth > MAX_COPY_DEPTH) throw new TypeError("a value is cyclic, or nested too deeply");
-  const copyPart = (part: unknown) => copyWithGetters(part, names, depth + 1);
-  if (Array.isArray(value)) return value.map(copyPart);
-  if (value instanceof Set) return [...value].map(copyPart);
-  if (value instanceof Map) return new Map([...value].map(([key, item]) => [copyPart(key), copyPart(item)]));
-  if (Object.prototype.toString.call(value) !== "[object Object]") return value;
-  const getters = names
-    .filter((name) => !Object.hasOwn(value, name))
-    .map((name): [string, unknown] => [name, Reflect.get(value, name)]);
-  // Another class can have a method with such a name.
-  const fields = [...Object.entries(value), ...getters.filter(([, part]) => typeof part !== "function")];
-  return Object.fromEntries(fields.map(([name, part]) => [name, copyPart(part)]));
-}
-
-/** Returns a copy of a method's `result`, in which the getters of the JSON array `namesText` are ordinary fields. */
-export function readGetters(result: unknown, namesText: string): unknown {
-  const copyResult = (value: unknown) => copyWithGetters(value, JSON.parse(namesText) as string[], 0);
-  const isThenable =
-    !host.isReference(result) && typeof (result as { then?: unknown } | undefined)?.then === "function";
-  return isThenable ? Promise.resolve(result).then(copyResult) : copyResult(result);
 }
 
 /** CBOR stores a negative integer as its complement. */

@@ -31,6 +31,7 @@ interface Host {
   /** Follows a failed `Continue` turn. Its `await` throws `error`, or without one, its job is dropped. */
   failWokenMethod(error?: Error): void;
   getRoot(index: number): Schema;
+  readName(name: Schema): string;
   /** The object takes over the slot. */
   createReference(kind: HandleKind, value: Word, methods: Schema): Reference;
   /** The object takes over the slot, and does not count as a task. */

@@ -4,6 +4,7 @@ import type { Reference } from "../src/types.js";
 import { agentState } from "./agent.js";
 import { COLLECTION_TIMER_ID, handleCollectionTimer } from "./collection.js";
 import { idCounter } from "./context.js";
+import { readGetters } from "./getters.js";
 import { host, InputKind, Syscall, type Word } from "./host.js";
 import { addForwarder, forwarders, ROOT_OBJECT_ID } from "./objects.js";
 import { deliverResponse, failRelayedCall, type ReplyHooks } from "./replies.js";
@@ -39,7 +40,7 @@ function setRoot(root: Contract): void {
 
 function exportState(): void {
   if (!contract.exportState) throw new TypeError("the contract has no method exportState");
-  const state = contract.exportState();
+  const [state] = readGetters([contract.exportState()], host.getRoot(Root.StateGetters));
   const runtimeState: RuntimeState = [idCounter.last, idCounter.epoch, agentState.escrow ?? null, [...forwarders]];
   host.beginExport([runtimeState, state]);
 }

@@ -4,8 +4,9 @@ import { ADAPTERS, Mismatch } from "./agent.js";
 import * as api from "./api.js";
 import { referencePrototype, replyWhenSettled } from "./calls.js";
 import { scheduleCollection } from "./collection.js";
-import { addItem, createMap, createSet, decodeBignum, encodeBignum, listItems, readGetters } from "./conversions.js";
+import { addItem, createMap, createSet, decodeBignum, encodeBignum, listItems } from "./conversions.js";
 import { failTurn, reportRejections, throwRefusal, trackRejection } from "./errors.js";
+import { readResultGetters } from "./getters.js";
 import { installGlobals } from "./globals.js";
 import { host } from "./host.js";
 import { handleInput } from "./lifecycle.js";
@@ -39,7 +40,7 @@ const hooks = [
   createMap,
   addItem,
   listItems,
-  readGetters,
+  readResultGetters,
   decodeBignum,
   encodeBignum,
 ];

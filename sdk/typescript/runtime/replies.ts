@@ -2,6 +2,7 @@
 
 import type { Reference, Reply, Response } from "../src/types.js";
 import { checkSyscall, describeError, getStatusCode, KenvatError, logError, sendErrorReply } from "./errors.js";
+import { readGetters } from "./getters.js";
 import { HandleKind, host, Syscall, type Word } from "./host.js";
 import { getSchema } from "./objects.js";
 import { readResult } from "./tasks.js";
@@ -36,9 +37,11 @@ export function deferReply<Result>(storeReply: (reply: Reply<Result>) => unknown
 }
 
 /** Answers a call. It does nothing if `reply` is used up, or if the caller has requested none. */
-export function sendReply<Result>(reply: Reply<Result>, result: Result): void {
+export function sendReply<Result>(reply: Reply<Result>, result: Result): void;
+export function sendReply(reply: Reply<never>, value: unknown, root = 0): void {
   const reference = toReference(reply);
   if (host.inspectReference(reference)[0] === HandleKind.None) return;
+  const result = root < 0 ? readGetters([value], getSchema(root))[0] : value;
   checkSyscall(host.invokeWithPayload(Syscall.Reply, result, reference, 0, null), "the result");
   host.clearReference(reference);
 }

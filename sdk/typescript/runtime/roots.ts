@@ -4,6 +4,8 @@ export const enum Root {
   RootMethods,
   /** The runtime's state and the contract's, in an upgrade. */
   States,
+  /** The getters of the exported state, if it declares any. */
+  StateGetters,
   /** The types that `kenvat build` has appended to calls start here. */
   FirstCallSite,
 }

@@ -55,8 +55,27 @@ test("a result has the declared fields that its class implements as getters", as
   assert.deepEqual(await contract.listTotals(), { bills: [bill, null] });
 });
 
-test("known_issue_argument_has_a_declared_field_that_its_class_implements_as_a_getter", async () => {
-  assert.deepEqual(await contract.sendBill(contract), { price: 100n, fee: 7n });
+test("an argument, a deferred result and a state have a getter exactly where their types declare it", async () => {
+  const source = `
+    import { deferReply, type Reference, sendReply } from "kenvat";
+    class Bill { price = 100n; get total(): bigint { return this.price + 7n; } }
+    type Bills = { full: Map<string, { total?: bigint; price: bigint }>; short: { price: bigint }[] };
+    const createBills = (): Bills => ({ full: new Map([["a", new Bill()]]), short: [new Bill()] });
+    export default class Shop {
+      private bills = createBills();
+      getTotal = (bills: Bills) => bills.full.get("a")!.total;
+      askTotal = (peer: Reference & { getTotal(bills: Bills): Promise<bigint> }) => peer.getTotal(this.bills);
+      deferBills = () => deferReply<Bills>((reply) => sendReply(reply, this.bills));
+      exportState = (): Bills => this.bills;
+      static importState = (bills: Bills): Shop => Object.assign(new Shop(), { bills });
+    }`;
+  const code = buildProject({ "src/contract.ts": source });
+  const shop = await alice.deploy<object>(code, [], { isUpgradable: true });
+  const expectedBills = { full: { a: { price: 100n, total: 107n } }, short: [{ price: 100n }] };
+  assert.deepEqual(await alice.call(shop.root, "defer_bills"), expectedBills);
+  assert.equal(await alice.call(shop.root, "ask_total", shop.root), 107n);
+  await shop.upgrade(code);
+  assert.equal(await alice.call(shop.root, "ask_total", shop.root), 107n);
 });
 
 test("a result reveals no getter of its class, and any thenable is awaited", async () => {

@@ -47,10 +47,13 @@ function writeSchema(program: ts.Program, entryPath: string, roots: TypeRoot[], 
       ["state", writeState],
     ]),
   );
+  const exportMethod = findMethod(checker, start.getReturnType(), "exportState");
+  writer.setRoot(Root.StateGetters, writer.writeGetters(exportMethod ? [exportMethod.resultType] : []));
   for (const [index, { usage, type, node }] of roots.entries()) {
     const write = {
       served: () => writer.writeServedMethods(type),
       called: () => writer.writeRemoteMethods(type),
+      sent: () => writer.writeGetters([type]),
       received: () => writer.writeResult(type),
     }[usage];
     if (isInScript(node, words)) writer.setRoot(Root.FirstCallSite + index, writer.writeAt(node, write));

@@ -1,12 +1,13 @@
-// Finds the fields of a result's declared type that a class may implement as getters.
+// Finds the fields of a sent value's declared type that a class may implement as getters.
 
 import ts from "typescript";
 
+import type { GetterNode } from "../runtime/getters.js";
 import { isPublic } from "./methods.js";
 import { BuildError } from "./program.js";
 
 /** Stops a generic type that expands for ever, which the build refuses later. */
-const MAX_TYPE_COUNT = 2000;
+const MAX_TYPE_COUNT = 1000;
 const gettersByProgram = new WeakMap<ts.Program, ts.Symbol[]>();
 
 /** Returns the getters of the instances of all classes that have sources. */
@@ -26,35 +27,55 @@ function listGetters(program: ts.Program): ts.Symbol[] {
   return getters;
 }
 
-function addFieldNames(checker: ts.TypeChecker, type: ts.Type, names: Set<string>, visitedTypes: Set<ts.Type>): void {
-  if (visitedTypes.has(type) || visitedTypes.size >= MAX_TYPE_COUNT || type.getProperty("__reference")) return;
-  visitedTypes.add(type);
-  const addType = (part: ts.Type) => addFieldNames(checker, part, names, visitedTypes);
-  if (type.isUnion()) return type.types.forEach(addType);
-  if (!(type.flags & ts.TypeFlags.Object || type.isIntersection())) return;
-  const isCollection = /^(Readonly)?(Array|Set|Map)$|^Uint8Array$/.test(type.getSymbol()?.name ?? "");
-  if (isCollection || checker.isTupleType(type)) {
-    if (type.getSymbol()?.name !== "Uint8Array") checker.getTypeArguments(type as ts.TypeReference).forEach(addType);
-    return;
+/** Returns the types of the fields and of the items that a value of one of `types` can have. */
+function listParts(checker: ts.TypeChecker, types: ts.Type[]): [fields: Map<string, ts.Type[]>, items: ts.Type[]] {
+  const [fields, items] = [new Map<string, ts.Type[]>(), [] as ts.Type[]];
+  for (const type of types) {
+    if (/^(Readonly)?(Array|Set|Map)$/.test(type.getSymbol()?.name ?? "") || checker.isTupleType(type)) {
+      items.push(...checker.getTypeArguments(type as ts.TypeReference));
+      continue;
+    }
+    items.push(...checker.getIndexInfosOfType(type).map((index) => index.type));
+    for (const property of type.getProperties()) {
+      fields.set(property.name, [...(fields.get(property.name) ?? []), checker.getTypeOfSymbol(property)]);
+    }
   }
-  for (const index of checker.getIndexInfosOfType(type)) addType(index.type);
-  for (const property of type.getProperties()) {
-    names.add(property.name);
-    addType(checker.getTypeOfSymbol(property));
-  }
+  return [fields, items];
 }
 
-/** Returns the names that `type` declares at any level, and that are those of public getters. */
-export function listDeclaredGetters(program: ts.Program, type: ts.Type): string[] {
-  const [allGetters, names] = [listGetters(program), new Set<string>()];
-  if (allGetters.length > 0) addFieldNames(program.getTypeChecker(), type, names, new Set());
-  const getters = allGetters.filter(({ name }) => names.has(name));
-  const publicNames = new Set(getters.filter(isPublic).map(({ name }) => name));
-  // At run time, a private getter looks like a public one.
-  const hidden = getters.find((getter) => !isPublic(getter) && publicNames.has(getter.name));
-  if (hidden) {
-    const message = `the private getter ${hidden.name} has the name of a public one that a result declares; rename it`;
-    throw new BuildError(message, hidden.valueDeclaration);
-  }
-  return [...publicNames];
+function hasParts(type: ts.Type): boolean {
+  const isObject = ({ flags }: ts.Type) => !!(flags & ts.TypeFlags.Object);
+  const isOpaque = type.getProperty("__reference") ?? type.getProperty("__reply") ?? type.getProperty("byteLength");
+  return (type.isIntersection() ? type.types.every(isObject) : isObject(type)) && !isOpaque;
+}
+
+/** Returns the JSON of the `GetterNode`s of the array of `types`, unless none of their fields has the name of a public getter. */
+export function describeGetters(program: ts.Program, types: ts.Type[]): string | undefined {
+  const [checker, getters] = [program.getTypeChecker(), listGetters(program)];
+  const [nodes, typeIds, indexes] = [[] as GetterNode[], new Map<ts.Type, number>(), new Map<string, number>()];
+  const getTypeId = (type: ts.Type) => typeIds.get(type) ?? typeIds.set(type, typeIds.size).size - 1;
+  const isGetter = (name: string) => {
+    const namesakes = getters.filter((getter) => getter.name === name);
+    // At run time, a private getter looks like a public one.
+    const hidden = namesakes.find((getter) => !isPublic(getter));
+    if (hidden && namesakes.some(isPublic)) {
+      const message = `the private getter ${name} has the name of a public one that a sent type declares; rename it`;
+      throw new BuildError(message, hidden.valueDeclaration);
+    }
+    return namesakes.some(isPublic);
+  };
+  const addNode = (alternatives: ts.Type[]): number => {
+    const members = [...new Set(alternatives.flatMap((type) => (type.isUnion() ? type.types : [type])))].filter(
+      hasParts,
+    );
+    const key = members.map(getTypeId).sort().join();
+    if (!members.length || indexes.has(key) || nodes.length >= MAX_TYPE_COUNT) return indexes.get(key) ?? 0;
+    const [index, [fields, items]] = [nodes.push([]), listParts(checker, members)];
+    indexes.set(key, index);
+    const fieldNodes = [...fields].map(([name, fieldTypes]): [string, number] => [name, addNode(fieldTypes)]);
+    nodes[index - 1] = [[...fields.keys()].filter(isGetter), fieldNodes.filter(([, node]) => node), addNode(items)];
+    return index;
+  };
+  const roots = getters.length > 0 ? types.map((type) => addNode([type])) : [];
+  return nodes.some(([names]) => names?.length) ? JSON.stringify([roots, nodes]) : undefined;
 }

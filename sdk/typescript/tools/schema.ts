@@ -7,7 +7,7 @@ import { join } from "node:path";
 
 import ts from "typescript";
 
-import { listDeclaredGetters } from "./getters.js";
+import { describeGetters } from "./getters.js";
 import { findMethod, hasTag, isPublic, listMethods, listParameters, type Parameter } from "./methods.js";
 import { BuildError, listExports, SDK_DIRECTORY } from "./program.js";
 
@@ -44,8 +44,8 @@ type Field = [name: string, writeType: () => number];
 
 export const ANY_TYPE = 0;
 const [POSITIONAL_FLAG, EXTENSIBLE_FLAG, URGENT_FLAG, KEYED_FLAG] = [1, 2, 4, 256];
-/** In the option of a served method, it marks the offset of a name: the JSON array of the getters that its result declares. */
-const GETTERS_FLAG = 2 ** 31;
+/** In the option of a served method, it marks the description of its result's getters. A remote one has that of its arguments times the factor. */
+const [GETTERS_FLAG, GETTERS_FACTOR] = [2 ** 31, 512];
 /** Stops a generic type that expands for ever. */
 const MAX_TYPE_DEPTH = 200;
 /** In the order of `ADAPTERS` in runtime/agent.ts. */
@@ -162,6 +162,12 @@ export class SchemaWriter {
   writeParameters(signature: ts.Signature): number {
     const parameters = listParameters(this.checker, signature);
     return this.writeTuple(parameters.map((parameter) => [parameter.name, () => this.writeParameter(parameter)]));
+  }
+
+  /** Writes where sent values of `types` may have getters. Returns 0 if they have none. */
+  writeGetters(types: ts.Type[]): number {
+    const description = describeGetters(this.program, types);
+    return description ? this.writeName(description) : 0;
   }
 
   writeResult(type: ts.Type): number {
@@ -282,12 +288,7 @@ export class SchemaWriter {
     return [Kind.Struct, flags, () => 0, ...this.listFieldOperands(fields)];
   }
 
-  private listMethodOperands(
-    scriptName: string,
-    wireName: string,
-    writeType: () => number,
-    option: Operand,
-  ): Operand[] {
+  private listMethodOperands(scriptName: string, wireName: string, writeType: () => number, option: number): Operand[] {
     return [() => this.writeName(scriptName), () => this.writeName(wireName), writeType, option];
   }
 
@@ -295,10 +296,13 @@ export class SchemaWriter {
   writeRemoteMethods(type: ts.Type): number {
     if (this.remoteOffsets.has(type)) return this.remoteOffsets.get(type)!;
     const methods = listMethods(this.checker, type).filter(({ symbol }) => this.isCalled(symbol.name));
-    const records = methods.map(({ symbol, wireName, resultType }) => {
+    const records = methods.map(({ symbol, wireName, signature, resultType }) => {
       const writeResult = () => this.writeAt(symbol.declarations?.[0], () => this.writeResult(resultType));
       const flags = (hasTag(symbol, "urgent") ? URGENT_FLAG : 0) | (hasTag(symbol, "keyed") ? KEYED_FLAG : 0);
-      return this.listMethodOperands(symbol.name, wireName, writeResult, flags);
+      const getters = this.writeGetters(
+        signature.parameters.map((parameter) => this.checker.getTypeOfSymbol(parameter)),
+      );
+      return this.listMethodOperands(symbol.name, wireName, writeResult, flags + getters * GETTERS_FACTOR);
     });
     return this.writeRecord([records.length, ...records.flat()], (offset) => this.remoteOffsets.set(type, offset));
   }
@@ -315,8 +319,8 @@ export class SchemaWriter {
       );
     }
     const records = listMethods(this.checker, type).map(({ symbol, wireName, signature, resultType }) => {
-      const getters = listDeclaredGetters(this.program, resultType);
-      const option = getters.length > 0 ? () => GETTERS_FLAG + this.writeName(JSON.stringify(getters)) : 0;
+      const getters = this.writeGetters([resultType]);
+      const option = getters && GETTERS_FLAG + getters;
       return this.listMethodOperands(symbol.name, wireName, () => this.writeParameters(signature), option);
     });
     if (findMethod(this.checker, type, "handleOffer")) records.push(...this.listAgentMethods(type));

@@ -7,19 +7,20 @@ import ts from "typescript";
 import { listExports, resolveAlias, SDK_DIRECTORY } from "./program.js";
 
 export interface TypeRoot {
-  /** Whether the vat serves the methods of `type`, calls them, or receives a value of it. */
-  usage: "served" | "called" | "received";
+  /** Whether the vat serves the methods of `type`, calls them, or sends or receives a value of it. */
+  usage: "served" | "called" | "sent" | "received";
   type: ts.Type;
   node: ts.Node;
 }
 
-/** The usages of each function's roots. `served` applies to its last argument, and the others to its result. */
+/** The usages of each function's roots. `served` and `sent` apply to its last argument, and the others to its result. */
 const FUNCTIONS: Record<string, TypeRoot["usage"][]> = {
   exportObject: ["served", "called"],
   restoreObject: ["served", "called"],
   castReference: ["called"],
   getRootReference: ["called"],
   decodeResponse: ["received"],
+  sendReply: ["sent"],
 };
 
 export interface TypeArguments {
@@ -45,7 +46,9 @@ export function appendTypeArguments(program: ts.Program, firstRoot: number): Typ
     const signature = checker.getResolvedSignature(node)!;
     const indexes = usages.map((usage) => {
       const type =
-        usage === "served" ? checker.getTypeOfSymbol(signature.parameters.at(-1)!) : signature.getReturnType();
+        usage === "served" || usage === "sent"
+          ? checker.getTypeOfSymbol(signature.parameters.at(-1)!)
+          : signature.getReturnType();
       return -addRoot({ usage, type, node });
     });
     const needsComma = node.arguments.length > 0 && !node.arguments.hasTrailingComma;

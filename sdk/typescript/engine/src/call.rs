@@ -73,9 +73,9 @@ fn call_method(input: &Input<'_>, target: &Value, method: &Method) -> JsResult {
     let arguments = arguments.unwrap_or_else(|mismatch| {
         reject_call(Status::InvalidArgument, &format!("{}: {}", method.wire_name.text(), mismatch.0))
     });
-    if let Some(names) = getters {
+    if let Some(description) = getters {
         let result = target.call_method(method.script_name.get_atom(), &arguments)?;
-        return call_hook(Hook::ReadGetters, &[result, Value::from_text(names.bytes())]);
+        return call_hook(Hook::ReadGetters, &[result, Value::from_word(description.0.into())]);
     }
     match method.option {
         0 => target.call_method(method.script_name.get_atom(), &arguments),

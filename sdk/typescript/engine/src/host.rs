@@ -14,7 +14,7 @@ use crate::encoder::{Encoder, Purpose};
 use crate::kernel::{self, get_input, get_slice_words};
 use crate::quickjs::*;
 use crate::reference::{self, Reference, STORED_REPLY_COUNT};
-use crate::schema::{Interface, Type, get_root};
+use crate::schema::{Interface, Name, Type, get_root};
 use crate::value::{JsResult, RUNTIME, Text, Value, call_quickjs, throw_type_error};
 use crate::{VatLocal, allocator, script, state, tasks, text};
 
@@ -113,6 +113,7 @@ const NATIVES: &[(&CStr, Native)] = &[
         Ok(Value::UNDEFINED)
     }),
     (c"getRoot", |arguments| Ok(Value::from_word(get_root(arguments[0].get_bits()).into()))),
+    (c"readName", |arguments| Ok(Value::from_text(Name(arguments[0].get_bits()).bytes()))),
     (c"createReference", create_reference),
     (c"createReply", |arguments| read_handle(arguments).map(Reference::create_stored_reply)),
     (c"isReference", |arguments| Ok(Value::from_bool(Reference::find_in(&arguments[0]).is_some()))),

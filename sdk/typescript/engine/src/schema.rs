@@ -28,7 +28,7 @@ pub fn get_root(index: u32) -> u32 {
 
 /// The offset of a word for the atom, the length and the bytes.
 #[derive(Clone, Copy)]
-pub struct Name(u32);
+pub struct Name(pub u32);
 
 impl Name {
     pub fn bytes(self) -> &'static [u8] {
@@ -180,7 +180,7 @@ pub struct Method {
 }
 
 impl Method {
-    /// Returns the JSON array of the fields of a served method's result that may be getters.
+    /// Returns the description of the fields of a served method's result that may be getters.
     pub fn find_getters(&self) -> Option<Name> {
         self.option.checked_sub(GETTERS_FLAG).map(Name)
     }

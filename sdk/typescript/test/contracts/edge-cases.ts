@@ -69,7 +69,6 @@ export default class EdgeCases {
   getBillWithTotal = (): { price: bigint; fee: bigint; total: bigint } => new Bill(100n, 7n);
   listTotals = (): Promise<{ bills: ({ total: bigint } | null)[] }> =>
     sdk.sleep(1).then(() => ({ bills: [new Bill(100n, 7n), null] }));
-  sendBill = (peer: { echo(bill: { total?: bigint }): Promise<unknown> } & Reference) => peer.echo(new Bill(100n, 7n));
   getLater = () => new Later(5n) as unknown as PromiseLike<bigint>;
   countEntries = (record: Record<string, bigint>, map: Map<unknown, bigint>) => Object.keys(record).length + map.size;
   getFee = (fee: Unsigned | null = 5n) => fee;
