@@ -22,6 +22,8 @@ const STEP_TOKEN_COUNT: usize = 256;
 const MAX_WAIT_US: u64 = 600_000_000;
 /// Says that the index is complete. A shard whose tokens fit into one step has none.
 const COMPLETION_KEY: StateKey = StateKey::new(TOKEN_EXPIRIES, [u64::MAX; 3]);
+/// In place of an expiry, marks a request to unlist an old token that is sent again from format version 5 on. A home of 0.4.0 ignores it.
+const REPEATED_REQUEST_MARKER: u64 = u64::MAX - 1;
 const FIRST_TOKEN_KEY: StateKey = StateKey::new(TOKENS, [0; 3]);
 const SCAN_STEP_INTERVAL: Duration = Duration::from_millis(20);
 const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -29,8 +31,8 @@ const VERSION_POLL_INTERVAL: Duration = Duration::from_secs(5);
 pub struct TokenExpiries {
     pub next_step: Timestamp,
     pub next_scan_step: Timestamp,
-    /// The first token that the scan has not examined.
-    scan_key: StateKey,
+    /// The first token that the scan has not examined, until it is complete.
+    scan_key: Option<StateKey>,
     /// No entry of the index is before it. A scan takes time for each deleted key that it passes.
     first_key: StateKey,
 }
@@ -40,7 +42,7 @@ impl Default for TokenExpiries {
         Self {
             next_step: Timestamp::ZERO,
             next_scan_step: Timestamp::ZERO,
-            scan_key: FIRST_TOKEN_KEY,
+            scan_key: Some(FIRST_TOKEN_KEY),
             first_key: StateKey::new(TOKEN_EXPIRIES, [0; 3]),
         }
     }
@@ -79,13 +81,10 @@ impl Sessions {
         services: &mut Services,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
-        let (first_key, now) = (self.token_expiries.scan_key, context.clock.now);
-        // A home of an earlier release would ignore the request to unlist such a token.
-        if services.vats.get_format_version(context.runtime.vats()) < FORMAT_VERSION_5 {
-            self.token_expiries.next_scan_step = now + VERSION_POLL_INTERVAL;
-            return Ok(());
-        }
-        self.token_expiries.next_scan_step = Timestamp::MAX;
+        let Some(first_key) = self.token_expiries.scan_key.take() else {
+            return self.repeat_unlist_requests(services, context);
+        };
+        self.token_expiries.next_scan_step = context.clock.now + SCAN_STEP_INTERVAL;
         if services.overlay.read_bytes(context.state, COMPLETION_KEY)?.is_some() {
             return Ok(());
         }
@@ -102,9 +101,26 @@ impl Sessions {
             }
         }
         if let Some(&(next_key, _)) = tokens.get(STEP_TOKEN_COUNT) {
-            (self.token_expiries.scan_key, self.token_expiries.next_scan_step) = (next_key, now + SCAN_STEP_INTERVAL);
+            self.token_expiries.scan_key = Some(next_key);
         } else if first_key != FIRST_TOKEN_KEY {
             services.overlay.put_record(COMPLETION_KEY, &());
+        }
+        Ok(())
+    }
+
+    fn repeat_unlist_requests(&mut self, services: &mut Services, context: &mut Context<'_>) -> Result<(), StateError> {
+        let now = context.clock.now;
+        if services.vats.get_format_version(context.runtime.vats()) < FORMAT_VERSION_5 {
+            self.token_expiries.next_scan_step = now + VERSION_POLL_INTERVAL;
+            return Ok(());
+        }
+        let range = StateKey::get_prefix_range(TOKEN_EXPIRIES, &[REPEATED_REQUEST_MARKER]);
+        let requests = services.overlay.scan_records(context.state, range, STEP_TOKEN_COUNT)?;
+        self.token_expiries.next_scan_step =
+            if requests.is_empty() { Timestamp::MAX } else { now + SCAN_STEP_INTERVAL };
+        for (key, (account, hash, listed_serial)) in requests {
+            services.overlay.delete(key);
+            services.router.send(create_unlist_message(services.shard, account, hash, listed_serial));
         }
         Ok(())
     }
@@ -126,6 +142,12 @@ impl Sessions {
                 break;
             }
             services.overlay.delete(key);
+            if listed_serial >= EXPIRY_SERIAL_FLAG
+                && services.vats.get_format_version(context.runtime.vats()) < FORMAT_VERSION_5
+            {
+                let key = StateKey::new(TOKEN_EXPIRIES, [REPEATED_REQUEST_MARKER, key.parts[1], 0]);
+                services.overlay.put_record(key, &(account, hash, listed_serial));
+            }
             self.revoke_token(hash, account, services, context)?;
             services.router.send(create_unlist_message(services.shard, account, hash, listed_serial));
         }

@@ -289,7 +289,11 @@ fn restore_revokes_the_tokens_but_keeps_the_wallet_and_its_spending() -> Result 
 
 #[test]
 fn token_from_before_the_index_of_expiries_ends_at_its_expiry() {
-    let mut market = Market::default();
+    [4, 5].into_iter().for_each(check_expiry_of_unindexed_token);
+}
+
+fn check_expiry_of_unindexed_token(format_version: kenvat_protocol::versions::FormatVersion) {
+    let mut market = Market::new(kenvat_harness::HarnessOptions { format_version, ..Default::default() });
     let purse = market.open_ledger(UNITS).treasury;
     let token_count = count_tokens(&mut market);
     export_expiring_token(&mut market, purse, 1, 60_000_000).unwrap();
@@ -306,6 +310,11 @@ fn token_from_before_the_index_of_expiries_ends_at_its_expiry() {
     }
     market.advance_time(Duration::from_secs(120));
     assert_eq!(count_tokens(&mut market), token_count, "the expired token is listed");
+    market.cluster().set_format_version(5);
+    market.advance_time(Duration::from_secs(10));
+    for shard in market.cluster().shard_ids() {
+        assert!(market.cluster().get_state(shard).values.keys().all(|key| key.table != TOKEN_EXPIRIES));
+    }
 }
 
 #[test]
