@@ -30,7 +30,7 @@ The horizon is in the shard's time, which never decreases, together with the gen
 
 The random test found that a stamp from before the entry must be in the shard's time: in the cluster's, a step back made the call look younger.
 
-If most clocks go ahead and back while the key's shard is down, a call from that time looks younger by the step, which `repeat_is_not_dated_by_a_step_of_the_clocks_that_its_key_shard_has_missed` showed as a second payment.
+If most clocks go ahead and back while the key's shard is down, a call from that time looks younger by the step, and can pay again (`repeat_is_not_dated_by_a_step_of_the_clocks_that_its_key_shard_has_missed`).
 An entry therefore compares the cluster's time with its steady time, and treats a forward step as a lead: the key's shard counts it only as far as it has seen one itself. After a real correction, a shard with a
 new leader refuses one call of each entry that remembers the step, and its report ends that.
 

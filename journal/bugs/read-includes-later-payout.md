@@ -64,4 +64,4 @@ another purse's call, and the next ones do not wait for that call at all.
 **Cost.** A payout and a step each test whether the shard has a fence. The sums are not stored: if the shard fails over again within the round trip for which a fence
 usually lasts, and has had any payout, the fenced calls get `Overloaded`. The deferral of up to two commits for remote purses is unchanged, because a fence takes more messages than it.
 
-**Tests.** `calls_of_an_unavailable_purse_delay_no_offer_between_other_purses`, and `calls_that_await_an_outage_see_no_payout_of_a_later_offer`, which fails without the fences.
+**Tests.** `calls_of_an_unavailable_purse_delay_no_offer_between_other_purses`, and `calls_that_await_an_outage_see_no_payout_of_a_later_offer`, which fails without the fences. `read_that_arrives_after_the_payout_of_a_later_offer_does_not_see_it` has real channels and a real escrow.

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use kenvat_harness::{HarnessOptions, Timing};
-use kenvat_interface::{Allocation, Amount, Fee, Handle, OfferInfo, OfferState, Placement, Receipt};
+use kenvat_harness::{HarnessOptions, SpawnOptions, Timing};
+use kenvat_interface::{
+    Allocation, Amount, Data, Fee, Handle, NoArguments, OfferInfo, OfferState, Placement, Receipt, Status, Terms,
+};
+use kenvat_modules::SWAP_AGENT;
 use kenvat_protocol::ShardId;
 
 use crate::market::{
-    Ledger, MadeOffer, Market, OFFER_TIMEOUT, TEST_AGENT, UNITS, create_payout_receipt, create_refund_receipt,
-    create_terms,
+    Ledger, MadeOffer, Market, OFFER_TIMEOUT, TEST_AGENT, UNITS, assert_error, create_payout_receipt,
+    create_refund_receipt, create_terms,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -182,4 +185,26 @@ fn escrow_declines_an_accounts_offers_beyond_its_limit_of_unopened_ones() {
     layout.market.cluster().start_shard(layout.destination_shard);
     layout.market.advance_time(5 * SECOND);
     assert_eq!(layout.market.cluster().sum_metric("open_offers"), LIMIT as u64);
+}
+
+#[test]
+fn read_that_arrives_after_the_payout_of_a_later_offer_does_not_see_it() {
+    let Layout { mut market, source, destination, escrow_shard: entry_shard, source_shard, destination_shard, .. } =
+        Layout::new();
+    let (home, options) = (market.home, SpawnOptions { shard: Some(source_shard), ..SpawnOptions::default() });
+    let agent = market.spawn_with_options(home, SWAP_AGENT, &NoArguments, options).unwrap().root;
+    let terms = Terms { data: Data::new(&1), ..create_terms(5, 5) };
+    market.make_offer(source, agent, destination, terms.clone());
+    market.advance_time(SECOND);
+
+    market.cluster().stop_shard(destination_shard);
+    let read = market.start_call(destination, "get_balance", &NoArguments);
+    let offer = market.make_offer(source, agent, source, terms);
+    assert_eq!(market.wait_for_receipt(offer).unwrap(), create_payout_receipt(5));
+    market.cluster().stop_shard(entry_shard);
+    market.cluster().start_shard(destination_shard);
+    market.advance_time(10 * SECOND);
+    market.cluster().start_shard(entry_shard);
+    assert_error(market.wait_for_reply::<u64>(read), Status::Overloaded, "later offer");
+    market.assert_balance(destination, 5);
 }
