@@ -1,4 +1,4 @@
-# No account pays for the scan of an audit
+# No account paid for the scan of an audit
 
 The test of each method's charge found that an `audit` of an item ledger allocates 1.06 MB and is charged 39,000 units, 27 bytes per unit against
 a limit of 16. The Wasm ledger ran the scan in the caller's turns.
@@ -10,7 +10,8 @@ keep every shard scanning, and the cost grows with the other accounts' purses. I
 Adding the scan's fuel to the metric `ledger_fuel_total` would pass the test and charge nobody. A fix either keeps running totals per ledger, and scans only
 for the operator, or charges each round to its callers.
 
-**Fix.** The [cost limiter](../cost-limiter.md) charges each step to the system account, so beside other accounts the scans get one share of the pool. The callers still pay only for their calls.
+**Fix.** The [cost limiter](../cost-limiter.md) charges each step to the system account, which paces the round. When a ledger's report reaches its home, the first account that has waited for it is charged too: for the ledger's purses and
+holds, and for its part of one step on each shard. That holds even if its call has timed out. The charge is part of its `cost_ns`, and of its budget for background work there. It is an estimate from the report's counts, so it needs no new
+message, and omits the chunks of items. The operator pays nothing. A caller's debt delays no round, because others share it.
 
-**Test.** `no_method_allocates_or_writes_more_than_its_charge_covers`.
-That callers do not pay for the scan is the expected failure `known_issue_caller_pays_for_most_of_its_audit`.
+**Tests.** `no_method_allocates_or_writes_more_than_its_charge_covers` and `caller_pays_for_most_of_its_audit`

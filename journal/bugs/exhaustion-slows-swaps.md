@@ -7,5 +7,7 @@
 
 **Cause.** Not profiled. A client's large calls are not paced, and an empty window admits a message of any size.
 
-**Test.** None is expected to fail, because the harness has no cost per byte. `no_attack_exceeds_the_memory_bound` and `no_attack_fills_a_small_disk`
+The smaller [pool](pool-doubles-the-load.md) slows the attacks by contracts, but was not measured with them. The [large calls of clients](large-client-calls-start-at-once.md) remain.
+
+**Test.** That of those large calls is expected to fail. `no_attack_exceeds_the_memory_bound` and `no_attack_fills_a_small_disk`
 require three swaps during each attack, so they fail if swaps wait for its end.

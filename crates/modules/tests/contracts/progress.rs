@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use kenvat_harness::{HarnessOptions, PendingCall, Timing};
-use kenvat_interface::{Amount, Handle, NoArguments, Placement, Result};
+use kenvat_interface::{Amount, ByteString, Handle, NoArguments, Placement, Result};
 use kenvat_kernel::vats::VatOptions;
 use kenvat_kernel::{KernelOptions, WorkClocks};
 use kenvat_modules::COUNTER;
@@ -143,6 +143,24 @@ fn credits_of_many_scattered_items_enter_their_channel_one_at_a_time() -> Result
         "{end_times_ms:?}"
     );
     Ok(())
+}
+
+/// See `journal/bugs/large-client-calls-start-at-once.md`.
+#[test]
+#[should_panic(expected = "the uploads have written")]
+fn known_issue_large_uploads_of_many_accounts_reach_the_logs_gradually() {
+    let mut market = Market::new(HarnessOptions { shard_count: 1, ..HarnessOptions::default() });
+    let counter = spawn_bystander(&mut market);
+    let homes = Vec::from_iter((0..8).map(|index| market.create_account(&format!("uploader-{index}"))));
+    (0..10_000).for_each(|_| _ = market.start_call(counter, "get_count", &NoArguments));
+    market.advance_time(Duration::from_millis(200));
+    let initial_bytes = market.cluster().sum_metric("batch_bytes_total");
+    for (index, home) in (0..).zip(homes) {
+        market.start_call(home, "upload", &(ByteString(vec![index; 1 << 20]),));
+    }
+    market.advance_time(Duration::from_millis(50));
+    let written_mib = (market.cluster().sum_metric("batch_bytes_total") - initial_bytes) >> 20;
+    assert!(written_mib < 3, "the uploads have written {written_mib} MiB in 50 ms");
 }
 
 #[test]

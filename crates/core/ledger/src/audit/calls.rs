@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use kenvat_interface::{AuditReport, Encode};
-use kenvat_protocol::{HashMap, ShardId, VatId};
+use kenvat_protocol::{AccountId, HashMap, ShardId, VatId};
 
 use super::{
     Audit, AuditHost, AuditMessage, COORDINATOR, MAX_LEDGER_COUNT, MISSING_SHARD_US, POLL_INTERVAL_US,
@@ -19,6 +19,7 @@ const MAX_WAIT_US: u64 = 1_000_000;
 #[derive(Clone, Copy, Debug)]
 pub struct AuditCall {
     pub ledger: VatId,
+    pub account: AccountId,
     pub supply_total: u128,
     pub run: Option<u64>,
     pub allows_partial: bool,
@@ -65,6 +66,8 @@ pub struct Calls<Step> {
     waiters: VecDeque<Waiter<Step>>,
     /// The latest report that satisfies each subject.
     reports: HashMap<Subject, Report>,
+    /// The account that pays for each ledger's next report: the first that has had to wait for it.
+    payers: HashMap<VatId, AccountId>,
     /// Whether a waiter's `run` has yet to be requested.
     has_new_run: bool,
     request_time_us: u64,
@@ -80,6 +83,7 @@ impl<Step> Default for Calls<Step> {
         Self {
             waiters: VecDeque::new(),
             reports: HashMap::default(),
+            payers: HashMap::default(),
             has_new_run: false,
             request_time_us: 0,
             min_interval_us: 0,
@@ -148,14 +152,23 @@ impl<Step> Audit<Step> {
             Some(answer) => self.answers.push((waiter.step, answer)),
             None => {
                 self.calls.has_new_run |= run == next_run;
+                self.calls.payers.entry(call.ledger).or_insert(call.account);
                 self.calls.waiters.push_back(waiter);
             }
         }
     }
 
-    pub(super) fn handle_report(&mut self, entries: Vec<(VatId, u64, Sums)>, omitted_shards: &[ShardId]) {
-        let calls = &mut self.calls;
+    pub(super) fn handle_report(
+        &mut self,
+        entries: Vec<(VatId, u64, Sums)>,
+        omitted_shards: &[ShardId],
+        host: &mut impl AuditHost,
+    ) {
+        let (calls, ledger_count) = (&mut self.calls, entries.len());
         for (ledger, run, sums) in entries {
+            if let Some(account) = calls.payers.remove(&ledger) {
+                host.charge_scan(account, (sums.purse_count + sums.hold_count).max(0).unsigned_abs(), ledger_count);
+            }
             for allows_partial in [true].into_iter().chain(omitted_shards.is_empty().then_some(false)) {
                 let subject = Subject { ledger, allows_partial };
                 // The cut is later than the previous report's, so it also serves that report's `run`.

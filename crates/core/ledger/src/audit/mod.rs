@@ -14,7 +14,7 @@ mod tests;
 use std::ops::AddAssign;
 
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{ShardId, VatId};
+use kenvat_protocol::{AccountId, ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
 use self::calls::Calls;
@@ -117,6 +117,9 @@ pub trait AuditHost {
     fn narrow_scan(&mut self, ledgers: &[VatId]) -> Result<(), StateError>;
     /// Continues the scan, and returns its result once.
     fn advance_scan(&mut self) -> Result<Option<LedgerSums>, StateError>;
+    /// Charges `account` for the scans of all shards for a ledger with `record_count` purses and holds, which has shared its round with
+    /// others: `ledger_count` in all.
+    fn charge_scan(&mut self, _account: AccountId, _record_count: u64, _ledger_count: usize) {}
     /// Returns the sequence number of the last message to each shard that has been sent one, this one included.
     fn list_sent_sequences(&mut self) -> Vec<(ShardId, u64)>;
     fn get_acknowledged_sequence(&mut self, peer: ShardId) -> u64;
@@ -156,7 +159,7 @@ impl<Step> Audit<Step> {
         match message {
             Request(subjects) => self.handle_request(origin, subjects, host),
             Status(missing_shards) => self.calls.handle_status(missing_shards),
-            Report(entries, omitted_shards) => self.handle_report(entries, &omitted_shards),
+            Report(entries, omitted_shards) => self.handle_report(entries, &omitted_shards, host),
             Cut(round, omitted_shards, ledgers) => self.handle_cut(round, omitted_shards, ledgers, host),
             Flushed { round, max_peer, scan_time_us } => self.handle_flush(origin, round, max_peer, scan_time_us, host),
             Poll(round) => self.handle_poll(round, host),

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kenvat_protocol::state::StateError;
-use kenvat_protocol::{ShardId, VatId};
+use kenvat_protocol::{AccountId, ShardId, VatId};
+use kenvat_shard_state::object_ids::OPERATOR_ACCOUNT;
 use kenvat_shard_state::{Host, SYSTEM_ACCOUNT};
 
 use super::{Audit, AuditCall, AuditHost, AuditMessage, LedgerSums, Sums};
@@ -18,7 +19,7 @@ use crate::store::{Store, Totals};
 
 /// One step of a scan reads this many records, or a sixteenth as many pages of purses.
 const SCAN_RECORD_COUNT: usize = 512;
-/// All callers share a round, so the cost limiter charges the system account for it.
+/// The system account's budget paces a round, so that no caller's debt delays the others' reports. They are charged for it afterwards.
 const SCAN_STEP_COST: Duration = Duration::from_micros(100);
 /// Bounds the memory and the time of a selection. With more partitions in its round, a scan reads all records.
 const MAX_SELECTED_VAT_COUNT: usize = 1 << 14;
@@ -71,6 +72,14 @@ impl AuditHost for ServiceHost<'_> {
         Ok(totals.map(|totals| totals.into_iter().map(convert_totals).collect()))
     }
 
+    fn charge_scan(&mut self, account: AccountId, record_count: u64, ledger_count: usize) {
+        let step_count = f64::from(self.host.get_shard_count()) / ledger_count as f64
+            + record_count as f64 / SCAN_RECORD_COUNT as f64;
+        if account != OPERATOR_ACCOUNT {
+            self.host.charge_background_work(account, SCAN_STEP_COST.mul_f64(step_count));
+        }
+    }
+
     fn list_sent_sequences(&mut self) -> Vec<(ShardId, u64)> {
         self.host.get_admission().list_sent_sequences()
     }
@@ -115,7 +124,7 @@ impl Operation<'_> {
     pub fn start_audit(
         &mut self,
         step: StepId,
-        ledger: VatId,
+        (ledger, account): (VatId, AccountId),
         run: Option<u64>,
         allows_partial: bool,
     ) -> Result<(), StateError> {
@@ -124,7 +133,7 @@ impl Operation<'_> {
             Err(failure) => return self.finish_step(step, Err(failure.into_refusal()?)),
         };
         let (audit, mut host) = self.service.lend_audit(self.host);
-        audit.handle_call(step, AuditCall { ledger, supply_total, run, allows_partial }, &mut host);
+        audit.handle_call(step, AuditCall { ledger, account, supply_total, run, allows_partial }, &mut host);
         self.send_audit_output()
     }
 

@@ -175,7 +175,13 @@ impl Cluster {
     }
 
     fn call_audit(&mut self, run: Option<u64>, allows_partial: bool) -> AuditAnswer {
-        let call = AuditCall { ledger: get_ledger(), supply_total: SUPPLY as u128, run, allows_partial };
+        let call = AuditCall {
+            ledger: get_ledger(),
+            account: Default::default(),
+            supply_total: SUPPLY as u128,
+            run,
+            allows_partial,
+        };
         let Shard { audit, host, .. } = &mut self.shards[HOME];
         audit.handle_call((), *self.call.insert(call), host);
         loop {
@@ -242,7 +248,13 @@ fn report_shows_a_change_from_before_the_first_call() {
         let Shard { audit, host, .. } = &mut cluster.shards[HOME];
         audit.handle_call(
             (),
-            AuditCall { ledger: get_ledger(), supply_total: 0, run: None, allows_partial: false },
+            AuditCall {
+                ledger: get_ledger(),
+                account: Default::default(),
+                supply_total: 0,
+                run: None,
+                allows_partial: false,
+            },
             host,
         );
         (0..3 * extra_count).for_each(|_| cluster.run_step());

@@ -143,7 +143,7 @@ impl Operation<'_> {
     /// Starts a delegated step, also again after a failover. [`Self::finish_step`] ends it.
     pub fn start_query(&mut self, step: StepId, call: &Call) -> Result<(), StateError> {
         if let Method::Query(Query::Audit { run, allows_partial }) = call.method {
-            return self.start_audit(step, call.ledger, run, allows_partial);
+            return self.start_audit(step, (call.ledger, call.owner.account), run, allows_partial);
         }
         let number = self.service.allocate_number();
         self.service.queries.insert_query(number, step, call, QueryState::Single);

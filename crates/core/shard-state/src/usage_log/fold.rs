@@ -45,7 +45,7 @@ impl UsageLog {
         if self.fold.next_serial < progress.end_serial {
             return self.read_records(overlay, state);
         } else if progress.folded_serial < progress.end_serial {
-            let is_awaited = progress.folded_serial < self.awaited_serial;
+            let is_awaited = self.is_fold_awaited();
             let key_count = if is_awaited { AWAITED_KEY_COUNT } else { WRITTEN_KEY_COUNT };
             // An earlier release that took over would answer a waiting reader without the carried sums.
             let can_carry =

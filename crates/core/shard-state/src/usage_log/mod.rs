@@ -153,6 +153,11 @@ impl UsageLog {
         first_serial < end_serial || end_serial < self.awaited_serial || self.tail.size_bytes >= FOLDED_BYTES
     }
 
+    /// Returns whether a reader waits for records that are not in the rows yet.
+    pub fn is_fold_awaited(&self) -> bool {
+        self.progress.folded_serial < self.awaited_serial
+    }
+
     /// Returns whether the journal grows faster than paced steps fold it.
     pub fn is_fold_overdue(&self) -> bool {
         self.tail.size_bytes >= 2 * FOLDED_BYTES

@@ -11,6 +11,8 @@ use kenvat_shard_state::{Payer, Usage, is_system_contract};
 use crate::{Shared, VatContext, Vats};
 
 const FOLD_STEP_COST: Duration = Duration::from_micros(300);
+/// While a reader waits, a step writes four times as many rows.
+const AWAITED_STEP_COST: Duration = FOLD_STEP_COST.saturating_mul(4);
 
 impl Shared {
     /// Counts work of `vat` for the loaded `account`.
@@ -56,7 +58,8 @@ impl Vats {
             // No step of the wall clocks advances the steady time.
             let current_hour = clock.time_us().min(clock.get_steady_time_us()) / HOUR_US;
             usage_log.run_step(current_hour, format_version, overlay, context.state)?;
-            limiter.charge_cost(Payer::SYSTEM, FOLD_STEP_COST, Credit::NONE, || 0);
+            let cost = if usage_log.is_fold_awaited() { AWAITED_STEP_COST } else { FOLD_STEP_COST };
+            limiter.charge_cost(Payer::SYSTEM, cost, Credit::NONE, || 0);
         }
         scheduling.fold_deadline =
             if usage_log.is_fold_overdue() { Timestamp::ZERO } else { limiter.get_system_deadline() };

@@ -1,6 +1,10 @@
 //! What the scans of audits cost, and who pays for them.
 
+use std::time::Duration;
+
 use kenvat_interface::{Amount, Audit, NoArguments};
+use kenvat_protocol::operator::{ShardAnswer, ShardQuery};
+use kenvat_protocol::usage::{UsageAnswer, UsageKey, UsageQuery};
 
 use crate::market::{Market, UNITS};
 
@@ -25,17 +29,45 @@ fn audit_of_all_ledgers_takes_linear_work() {
     assert!(work_ns[1] <= 2 * work_ns[0], "the work per ledger grows with the ledger count: {work_ns:?} ns");
 }
 
-/// See `journal/bugs/audit-scan-is-uncharged.md`.
+/// Returns the `cost_ns` that the usage report has for all accounts together.
+fn sum_billed_ns(market: &mut Market) -> u64 {
+    let shards = market.cluster().shard_ids();
+    let mut read_shard = |shard, awaited_serial| {
+        let query = UsageQuery {
+            account: None,
+            is_by_vat: false,
+            first_hour: 0,
+            end_hour: u64::MAX,
+            period_hours: u64::MAX,
+            start: UsageKey::default(),
+            max_row_count: 1000,
+            awaited_serial,
+        };
+        market.advance_time(Duration::from_secs(1));
+        market.cluster().query_shard(shard, &ShardQuery::Usage(query))
+    };
+    let sum_shard = |shard| {
+        // The first query starts the fold.
+        read_shard(shard, None);
+        match read_shard(shard, Some(0)) {
+            Some(ShardAnswer::Usage(UsageAnswer::Page { rows, .. })) => {
+                rows.iter().map(|(_, counters)| counters.cost_ns).sum::<u64>()
+            }
+            answer => panic!("{answer:?}"),
+        }
+    };
+    shards.map(sum_shard).sum()
+}
+
 #[test]
-#[should_panic(expected = "the system account pays for the scan")]
-fn known_issue_caller_pays_for_most_of_its_audit() {
+fn caller_pays_for_most_of_its_audit() {
     let mut market = Market::default();
     let ledger = market.open_ledger(UNITS);
     market.open_purses(ledger, (0..10_000).map(|_| Amount::from(0)));
-    let (initial_fuel, initial_ns) = (market.sum_fuel(), market.cluster().sum_metric(SCAN_METRIC));
+    let (initial_billed_ns, initial_ns) = (sum_billed_ns(&mut market), market.cluster().sum_metric(SCAN_METRIC));
     market.audit_ledger(ledger);
-    // A unit of fuel stands for a nanosecond.
-    let (caller_ns, system_ns) =
-        (market.sum_fuel() - initial_fuel, market.cluster().sum_metric(SCAN_METRIC) - initial_ns);
+    let caller_ns = sum_billed_ns(&mut market) - initial_billed_ns;
+    // The metric has the system account's steps, and what the caller is charged for them.
+    let system_ns = (market.cluster().sum_metric(SCAN_METRIC) - initial_ns).saturating_sub(caller_ns);
     assert!(system_ns <= caller_ns, "the system account pays for the scan: {system_ns} ns, the caller {caller_ns} ns");
 }
