@@ -45,6 +45,7 @@ pub enum Arithmetic {
 #[derive(Clone, Copy)]
 pub enum Shift {
     RotateLeft = 0,
+    RotateRight = 1,
     Left = 4,
     RightUnsigned = 5,
     RightSigned = 7,

@@ -309,6 +309,13 @@ impl Generator<'_> {
             Store16 => self.emit_store(address, 2),
             Store32 => self.emit_store(address, 4),
             Store64 => self.emit_store(address, 8),
+            I32Extend8S => self.emit_sign_extension(instruction, Bits32, &[0x0f, 0xbe]),
+            I32Extend16S => self.emit_sign_extension(instruction, Bits32, &[0x0f, 0xbf]),
+            I64Extend8S => self.emit_sign_extension(instruction, Bits64, &[0x0f, 0xbe]),
+            I64Extend16S => self.emit_sign_extension(instruction, Bits64, &[0x0f, 0xbf]),
+            I64Extend32S | I64ExtendI32S => self.emit_sign_extension(instruction, Bits64, &[0x63]),
+            I32Clz | I32Ctz => self.emit_zero_count(instruction, Bits32, instruction.opcode == I32Clz),
+            I64Clz | I64Ctz => self.emit_zero_count(instruction, Bits64, instruction.opcode == I64Clz),
             opcode => match get_template(opcode) {
                 Some((width, Template::Branch(condition), is_constant)) => {
                     self.emit_arithmetic(
@@ -472,6 +479,25 @@ impl Generator<'_> {
         self.emit_exit(address);
     }
 
+    fn emit_sign_extension(&mut self, instruction: Instruction, width: Width, opcode: &[u8]) {
+        self.load_accumulator(instruction.b());
+        self.assembler.emit(width, opcode, RAX, Direct(RAX));
+        self.store_accumulator(instruction.a());
+    }
+
+    /// Uses `bsr` or `bsf`, because not every processor has `lzcnt` and `tzcnt`. For an operand of 0 they only set the zero flag.
+    fn emit_zero_count(&mut self, instruction: Instruction, width: Width, is_leading: bool) {
+        let bit_count = if width == Bits64 { 64 } else { 32 };
+        // The index of the highest set bit, exclusive-or this, is the number of the bits above it.
+        let mask = if is_leading { bit_count - 1 } else { 0 };
+        self.load_accumulator(instruction.b());
+        self.assembler.load_constant(RCX, bit_count ^ mask);
+        self.assembler.emit(width, &[0x0f, if is_leading { 0xbd } else { 0xbc }], RAX, Direct(RAX));
+        self.assembler.load_if(Condition::EQUAL, RAX, Direct(RCX));
+        self.assembler.compute_constant(Bits32, Arithmetic::Xor, Direct(RAX), mask.cast_signed());
+        self.store_accumulator(instruction.a());
+    }
+
     fn emit_arithmetic(&mut self, width: Width, operation: Arithmetic, left: usize, right: Right) {
         self.load_accumulator(left);
         match right {
@@ -528,9 +554,9 @@ enum Template {
 /// Returns the template of a numeric instruction or a branch, and whether its right operand is a constant.
 fn get_template(opcode: Opcode) -> Option<(Width, Template, bool)> {
     macro_rules! match_forms {
-        ($($with_slot:ident, $with_constant:ident => $width:ident, $template:expr;)*) => {
+        ($($with_slot:ident $(, $with_constant:ident)? => $width:ident, $template:expr;)*) => {
             match opcode {
-                $(Opcode::$with_slot | Opcode::$with_constant => Some(($width, $template, opcode == Opcode::$with_constant)),)*
+                $(Opcode::$with_slot $(| Opcode::$with_constant)? => Some(($width, $template, opcode != Opcode::$with_slot)),)*
                 _ => None,
             }
         };
@@ -553,6 +579,13 @@ fn get_template(opcode: Opcode) -> Option<(Width, Template, bool)> {
         I64Rotl, I64RotlConstant => Bits64, Template::Shift(Shift::RotateLeft);
         I64LtS, I64LtSConstant => Bits64, Template::Compare(Condition::LESS);
         I64GtS, I64GtSConstant => Bits64, Template::Compare(Condition::GREATER);
+        I32Rotr => Bits32, Template::Shift(Shift::RotateRight);
+        I64Rotr => Bits64, Template::Shift(Shift::RotateRight);
+        I64ShrS => Bits64, Template::Shift(Shift::RightSigned);
+        I32LeS => Bits32, Template::Compare(Condition::GREATER.invert());
+        I32GeS => Bits32, Template::Compare(Condition::LESS.invert());
+        I64LeS => Bits64, Template::Compare(Condition::GREATER.invert());
+        I64GeS => Bits64, Template::Compare(Condition::LESS.invert());
         I64And, AndConstant => Bits64, Template::Arithmetic(Arithmetic::And);
         I64Or, OrConstant => Bits64, Template::Arithmetic(Arithmetic::Or);
         I64Xor, XorConstant => Bits64, Template::Arithmetic(Arithmetic::Xor);
