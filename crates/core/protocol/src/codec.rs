@@ -29,21 +29,36 @@ pub fn write_varint(output: &mut Vec<u8>, value: u64) {
     if value >> 56 != 0 {
         return write_long_varint(output, value);
     }
-    let word = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
-    let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
-    let word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    let word = spread_bits(value);
     let unused_byte_count = word.leading_zeros() as usize / 8;
     output.extend_from_slice(&(word | CONTINUATION_BITS >> (8 * unused_byte_count + 8)).to_le_bytes());
     output.truncate(output.len() - unused_byte_count);
 }
 
+/// The ids of purses have nine or ten bytes. The highest bit of `value` is both the ninth's continuation bit and the tenth byte.
 #[inline(never)]
-fn write_long_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
+fn write_long_varint(output: &mut Vec<u8>, value: u64) {
+    let last_bytes = u128::from(value >> 56 | value >> 63 << 8);
+    output.extend_from_slice(
+        &(u128::from(spread_bits(value) | CONTINUATION_BITS) | last_bytes << 64).to_le_bytes()[..10],
+    );
+    output.truncate(output.len() - usize::from(value >> 63 == 0));
+}
+
+/// Returns the lowest 56 bits of `value`, seven in each byte.
+#[inline(always)]
+fn spread_bits(value: u64) -> u64 {
+    let word = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1
+}
+
+/// Reverses [`spread_bits`], and ignores the continuation bits of `word`.
+#[inline(always)]
+fn gather_bits(word: u64) -> u64 {
+    let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+    word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4
 }
 
 /// Writes `bytes` after their length.
@@ -129,7 +144,7 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
-        let Some(&bytes) = self.remaining.first_chunk() else { return self.read_varint_bytewise() };
+        let Some(&bytes) = self.remaining.first_chunk() else { return self.read_varint_bytewise(None) };
         let word = u64::from_le_bytes(bytes);
         if word & 0x80 == 0 {
             self.remaining = &self.remaining[1..];
@@ -137,19 +152,18 @@ impl<'a> Reader<'a> {
         }
         let end_bits = !word & CONTINUATION_BITS;
         if end_bits == 0 {
-            return self.read_varint_bytewise();
+            return self.read_varint_bytewise(Some(word));
         }
         self.remaining = &self.remaining[end_bits.trailing_zeros() as usize / 8 + 1..];
-        let word = word & (end_bits ^ (end_bits - 1));
-        let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
-        let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
-        Ok(word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4)
+        Ok(gather_bits(word & (end_bits ^ (end_bits - 1))))
     }
 
+    /// `first_word` has the next eight bytes, if the varint is longer than those.
     #[inline(never)]
-    fn read_varint_bytewise(&mut self) -> Result<u64, DecodeError> {
-        let mut value = 0;
-        for byte_index in 0..10 {
+    fn read_varint_bytewise(&mut self, first_word: Option<u64>) -> Result<u64, DecodeError> {
+        let (mut value, first_index) = first_word.map_or((0, 0), |word| (gather_bits(word), size_of_val(&word)));
+        self.remaining = &self.remaining[first_index..];
+        for byte_index in first_index..10 {
             let byte = self.read_u8()?;
             value |= u64::from(byte & 0x7f) << (7 * byte_index);
             if byte < 0x80 {
