@@ -179,10 +179,12 @@ impl CList {
         self.slots.capacity() * size_of::<Slot>() + restriction_weight * BYTES_PER_WEIGHT as usize
     }
 
-    /// Starts to load the slot that the next received reference takes.
+    /// Starts to load the slot that the next received reference takes, and its neighbors. Those are the other temporary ones,
+    /// such as a right to reply that is kept for one call.
     #[inline]
     pub fn prefetch_slots(&self) {
-        self.free_indexes.last().inspect(|&&index| kenvat_sandbox::prefetch_value(&self.slots[index as usize]));
+        let index = self.free_indexes.last().map_or(self.slots.len(), |&index| index as usize);
+        kenvat_sandbox::prefetch_value(&self.slots[index.saturating_sub(1)..self.slots.len().min(index + 2)]);
     }
 
     pub fn get_reference(&self, name: u64) -> Option<Reference> {
