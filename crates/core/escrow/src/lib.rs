@@ -102,7 +102,7 @@ impl Escrow {
 
     /// Handles a message for the escrow, and returns its cost in fuel.
     #[inline]
-    pub fn handle_message(&mut self, message: Message, host: &mut dyn Host) -> Result<u64, StateError> {
+    pub fn handle_message(&mut self, message: &mut Message, host: &mut dyn Host) -> Result<u64, StateError> {
         Operation::run(self, host, |operation| operation.dispatch_message(message))
     }
 

@@ -94,7 +94,7 @@ impl Operation<'_> {
     }
 
     #[inline]
-    pub fn dispatch_message(&mut self, message: Message) -> Result<(), StateError> {
+    pub fn dispatch_message(&mut self, message: &mut Message) -> Result<(), StateError> {
         self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;
         match &message.kind {
             MessageKind::Call { target, method, .. }
@@ -117,11 +117,11 @@ impl Operation<'_> {
     }
 
     #[inline]
-    pub fn run_method(&mut self, message: Message) -> Result<(), StateError> {
-        match self.call_method(&message) {
+    pub fn run_method(&mut self, message: &mut Message) -> Result<(), StateError> {
+        match self.call_method(message) {
             Ok(()) => Ok(()),
             Err(Failure::Refused(error)) => {
-                let message = self.refund_refused_add(message, &error);
+                let message = self.refund_refused_add(message.take(), &error);
                 self.refuse_message(&message, &error);
                 Ok(())
             }

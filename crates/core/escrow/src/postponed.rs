@@ -222,9 +222,9 @@ impl PostponedMessages {
 impl Operation<'_> {
     /// Handles the `add` of a ledger service, now or once its turn has come.
     #[inline]
-    pub fn receive_offer(&mut self, message: Message, offer: FundedOffer) -> Result<(), StateError> {
+    pub fn receive_offer(&mut self, message: &mut Message, offer: FundedOffer) -> Result<(), StateError> {
         self.escrow.expiries.record_new_offer(message.account);
-        let (postponed, source) = (&mut self.escrow.postponed, get_source(&message, &offer));
+        let (postponed, source) = (&mut self.escrow.postponed, get_source(message, &offer));
         let mut check = Check::from_offer(Some(&offer));
         if let Check::Awaited { id, .. } = check
             && let Some(revocation_time) = postponed.early_reports.iter_mut().find_map(|reports| reports.remove(&id))
@@ -232,16 +232,16 @@ impl Operation<'_> {
             check = Check::Done { is_revoked: offer.check.is_diverted(revocation_time) };
         }
         let is_first = postponed.records.is_empty() || postponed.lanes.is_empty(source);
-        let paused_agent = postponed.paused_agents.find_paused_agent(&message, self.host);
+        let paused_agent = postponed.paused_agents.find_paused_agent(message, self.host);
         match check {
             Check::Done { is_revoked } if is_first && paused_agent.is_none() => {
                 return self.add_checked_offer(message, offer, is_revoked, 0);
             }
             _ if postponed.contains_offer(offer.id) => {
-                self.refund_unopened_offer(&message, &offer, ID_COLLISION_REASON);
+                self.refund_unopened_offer(message, &offer, ID_COLLISION_REASON);
             }
-            _ if self.has_space_to_postpone(&message)? => {
-                let slot = self.postpone_message(source, message, Some(offer), check);
+            _ if self.has_space_to_postpone(message)? => {
+                let slot = self.postpone_message(source, message.take(), Some(offer), check);
                 if let Some(agent) = paused_agent {
                     self.escrow.postponed.get_record(slot).is_paused = true;
                     self.escrow.postponed.paused_agents.insert_offer(agent, slot, self.host);
@@ -251,7 +251,7 @@ impl Operation<'_> {
             _ => {
                 let reason = "declined: too many of the account's offers wait for the shards of their destinations, or for \
                     upgrades of their agents; retry later";
-                self.refund_unopened_offer(&message, &offer, reason);
+                self.refund_unopened_offer(message, &offer, reason);
             }
         }
         Ok(())
@@ -327,7 +327,7 @@ impl Operation<'_> {
     #[inline]
     fn add_checked_offer(
         &mut self,
-        mut message: Message,
+        message: &mut Message,
         offer: FundedOffer,
         is_revoked: bool,
         age_us: u64,
@@ -335,7 +335,7 @@ impl Operation<'_> {
         if is_revoked && let Some(Reference::Object(destination)) = message.references.last_mut() {
             disable_destination(destination);
         }
-        self.add_offer(&message, offer, None, age_us)
+        self.add_offer(message, offer, None, age_us)
     }
 
     fn refund_unopened_offer(&mut self, add: &Message, offer: &FundedOffer, reason: &str) {
@@ -350,14 +350,19 @@ impl Operation<'_> {
 
     /// Runs a message whose check is done.
     fn resume_message(&mut self, slot: Slot) -> Result<(), StateError> {
-        let PostponedMessage { message, offer, check, arrival_time_us, .. } =
+        let PostponedMessage { mut message, offer, check, arrival_time_us, .. } =
             self.escrow.postponed.remove_message(slot);
         if let Some(offer) = offer {
             let age_us = self.host.get_steady_time_us().saturating_sub(arrival_time_us);
-            return self.add_checked_offer(message, offer, matches!(check, Check::Done { is_revoked: true }), age_us);
+            return self.add_checked_offer(
+                &mut message,
+                offer,
+                matches!(check, Check::Done { is_revoked: true }),
+                age_us,
+            );
         }
         self.is_resuming = true;
-        let result = self.run_method(message);
+        let result = self.run_method(&mut message);
         self.is_resuming = false;
         result
     }

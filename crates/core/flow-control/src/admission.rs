@@ -181,7 +181,7 @@ mod tests {
         let mut flow_control = FlowControl::open(state, options, now).unwrap();
         flow_control.handle_stop(Flow { target: CALLER, account: ACCOUNT }, StopReason::QueueFull, true);
         let reply = Message::new_reply(LEDGER, ACCOUNT, REPLY_TARGET, Status::Ok, vec![0; reply_bytes].into());
-        flow_control.send_message(reply, &mut transport);
+        flow_control.send_message(&mut { reply }, &mut transport);
         (flow_control, transport.channels)
     }
 

@@ -132,14 +132,14 @@ impl FlowControl {
 
     /// Passes `message` to `transport`, or saves it with the open batch until it may follow.
     #[inline]
-    pub fn send_message(&mut self, message: Message, transport: &mut Transport) {
-        let (charge, pair) = (Charge::from_message(&message), (message.sender, message.receiver()));
-        let is_immediate = is_immediate(&message, transport.shard);
+    pub fn send_message(&mut self, message: &mut Message, transport: &mut Transport) {
+        let (charge, pair) = (Charge::from_message(message), (message.sender, message.receiver()));
+        let is_immediate = is_immediate(message, transport.shard);
         let must_wait = self.is_behind(pair)
             || self.stops.find_holding_stop(charge, self.now).is_some()
             || (needs_window(charge, is_immediate) && !self.windows.is_open(charge.flow.widen_to_shard(), self.now));
         if must_wait {
-            self.enqueue_message(&message, charge);
+            self.enqueue_message(message, charge);
         } else {
             self.stops.charge_message(charge, self.now);
             transmit_message(message, charge, is_immediate, &mut self.windows, transport, self.now);
@@ -149,23 +149,23 @@ impl FlowControl {
     /// Like [`Self::send_message`] for a ledger's `message` that reveals only committed state. A contract of this shard gets it
     /// in the open batch, unless it would overtake an earlier message of that ledger.
     #[inline]
-    pub fn send_receipt(&mut self, message: Message, transport: &mut Transport) {
+    pub fn send_receipt(&mut self, message: &mut Message, transport: &mut Transport) {
         let pair = (message.sender, message.receiver());
         if transport.can_bypass_channel(pair)
             && !self.is_behind(pair)
-            && Charge::from_message(&message).class == Class::Uncharged
+            && Charge::from_message(message).class == Class::Uncharged
         {
-            transport.immediate_messages.push_back(message);
+            transport.immediate_messages.push_back(message.take());
         } else {
             self.send_message(message, transport);
         }
     }
 
     /// Passes `message` to `transport` ahead of all waiting messages, and charges no window.
-    pub fn transmit_uncharged(&mut self, message: Message, transport: &mut Transport) {
+    pub fn transmit_uncharged(&mut self, mut message: Message, transport: &mut Transport) {
         let charge = Charge { class: Class::Uncharged, ..Charge::from_message(&message) };
         let is_immediate = is_immediate(&message, transport.shard);
-        transmit_message(message, charge, is_immediate, &mut self.windows, transport, self.now);
+        transmit_message(&mut message, charge, is_immediate, &mut self.windows, transport, self.now);
     }
 
     /// Returns whether a message waits for a receiver that is neither a contract nor a session. It visits every queue.
@@ -251,7 +251,7 @@ impl FlowControl {
         {
             let (length, mut next_charge, mut last_charge) = (self.queues.get_length(pair), None, None);
             let Self { windows, stops, queues, .. } = self;
-            queues.pop_messages(pair, state, |message| {
+            queues.pop_messages(pair, state, |mut message| {
                 let charge = Charge::from_message(&message);
                 let is_immediate = is_immediate(&message, transport.shard);
                 let lacks_room =
@@ -263,7 +263,7 @@ impl FlowControl {
                 }
                 stops.charge_message(charge, now);
                 last_charge = Some(Charge { class: Class::Windowed, ..charge });
-                transmit_message(message, charge, is_immediate, windows, transport, now);
+                transmit_message(&mut message, charge, is_immediate, windows, transport, now);
                 true
             })?;
             self.scheduled_pairs.remove(&pair);
@@ -369,7 +369,7 @@ fn needs_window(charge: Charge, is_immediate: bool) -> bool {
 
 #[inline]
 fn transmit_message(
-    message: Message,
+    message: &mut Message,
     charge: Charge,
     is_immediate: bool,
     windows: &mut Windows,
@@ -377,15 +377,15 @@ fn transmit_message(
     now: Timestamp,
 ) {
     if is_immediate {
-        return transport.immediate_messages.push_back(message);
+        return transport.immediate_messages.push_back(message.take());
     }
-    if is_injected(Defect::DroppedPayout) && is_sampled_payout(&message) {
+    if is_injected(Defect::DroppedPayout) && is_sampled_payout(message) {
         return;
     }
-    if is_injected(Defect::RepeatedPayout) && is_sampled_payout(&message) {
-        transport.send_message(&message);
+    if is_injected(Defect::RepeatedPayout) && is_sampled_payout(message) {
+        transport.send_message(message);
     }
-    let (sequence, can_wait) = (transport.send_message(&message), charge.class != Class::Overdraft);
+    let (sequence, can_wait) = (transport.send_message(message), charge.class != Class::Overdraft);
     if charge.class != Class::Uncharged
         && windows.charge_message(charge.flow.widen_to_shard(), sequence, charge.size_bytes, can_wait, now)
     {

@@ -64,9 +64,9 @@ fn receipt_bypasses_the_channel_only_if_no_earlier_message_of_its_ledger_can_be_
     };
     let [trader, other_trader] = [1, 2].map(|index| VatId::new(shard, Role::Contract, index));
     let mut transport = Transport::new(shard, Channels::open(shard, &mut state, now).unwrap());
-    flow_control.send_message(create_reply(1, trader), &mut transport);
+    flow_control.send_message(&mut create_reply(1, trader), &mut transport);
     let mut is_immediate = |receipt, transport: &mut Transport| {
-        flow_control.send_receipt(receipt, transport);
+        flow_control.send_receipt(&mut { receipt }, transport);
         transport.immediate_messages.pop_front().is_some()
     };
     let receipts = [(1, trader), (2, trader), (1, other_trader), (1, VatId::new(ShardId(2), Role::Contract, 1))];

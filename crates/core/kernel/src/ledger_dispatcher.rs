@@ -26,7 +26,7 @@ pub struct LedgerDispatcher<'a, 'context> {
 impl LedgerDispatcher<'_, '_> {
     /// Runs or queues a message from shard `from` whose receiver has the role of a ledger.
     #[inline]
-    pub fn deliver_message(&mut self, from: ShardId, mut message: Message) -> Result<(), StateError> {
+    pub fn deliver_message(&mut self, from: ShardId, message: &mut Message) -> Result<(), StateError> {
         let (flow, sender_role) =
             (Flow { target: get_service_vat(self.services.shard), account: message.account }, message.sender.role());
         let is_call = matches!(message.kind, MessageKind::Call { .. });
@@ -44,7 +44,7 @@ impl LedgerDispatcher<'_, '_> {
             self.charge_fuel(Payer(flow.account, WorkKind::Deliveries), fuel);
         } else if schedule.has_backlog || schedule.remaining_call_fuel == 0 || !has_time {
             schedule.has_backlog = true;
-            self.sessions.stamp_waiting_call(&mut message, self.services, self.context)?;
+            self.sessions.stamp_waiting_call(message, self.services, self.context)?;
             self.services.vats.deliver_to_inbox(flow.target, message, &mut self.context.as_vat_context())?;
         } else {
             self.run_call(message)?;
@@ -59,21 +59,21 @@ impl LedgerDispatcher<'_, '_> {
 
     /// Passes a call of a ledger's object to the entry.
     #[inline]
-    fn run_call(&mut self, mut message: Message) -> Result<(), StateError> {
+    fn run_call(&mut self, message: &mut Message) -> Result<(), StateError> {
         let (sender, account, router) = (message.sender, message.account, &mut self.services.router);
         if let MessageKind::Call { method, reply, .. } = &message.kind {
             if method == ATTEST_METHOD {
-                send_attestation(message, CodeHash::default(), false, router);
+                send_attestation(message.take(), CodeHash::default(), false, router);
                 return Ok(());
             }
             if let Some(reply) = *reply
-                && let Err(cause) = router.admit_turn(&message, account, reply)
+                && let Err(cause) = router.admit_turn(message, account, reply)
             {
-                router.refuse_message(message, &create_overload_refusal(cause));
+                router.refuse_message(message.take(), &create_overload_refusal(cause));
                 return Ok(());
             }
         }
-        let token = self.sessions.take_token_id(&mut message, self.services, self.context)?;
+        let token = self.sessions.take_token_id(message, self.services, self.context)?;
         let ledger = message.receiver().get_ledger_vat();
         let fuel = self.run_message(self.services.shard, token, message)?;
         let own_fuel = fuel.saturating_sub(self.count_woken_fuel());
@@ -105,7 +105,7 @@ impl LedgerDispatcher<'_, '_> {
 
     /// Returns the fuel that the service has used, including that for its reads of the committed state.
     #[inline]
-    fn run_message(&mut self, from: ShardId, token: u64, message: Message) -> Result<u64, StateError> {
+    fn run_message(&mut self, from: ShardId, token: u64, message: &mut Message) -> Result<u64, StateError> {
         let Context { clock, state, runtime, shard_count } = self.context;
         let mut state = MeteredState::new(*state);
         let context = &mut Context { clock: *clock, state: &mut state, runtime, shard_count: *shard_count };
@@ -129,11 +129,11 @@ impl LedgerDispatcher<'_, '_> {
         self.services.vats.finish_step(&mut self.context.runtime.vats);
         self.services.vats.work_meter_mut().start_phase();
         while self.services.ledger_schedule.has_backlog && self.services.ledger_schedule.remaining_call_fuel > 0 {
-            let Some(message) = self.services.vats.pop_service_message(id, self.context.state)? else {
+            let Some(message) = &mut self.services.vats.pop_service_message(id, self.context.state)? else {
                 self.services.ledger_schedule.has_backlog = false;
                 break;
             };
-            self.services.start_delivery(self.services.shard, &message);
+            self.services.start_delivery(self.services.shard, message);
             self.run_call(message)?;
             self.services.vats.finish_step(&mut self.context.runtime.vats);
             if !self.services.can_drain_inbox() {

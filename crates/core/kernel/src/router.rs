@@ -180,15 +180,15 @@ impl Admission for Router {
 }
 
 impl MessageSink for Router {
-    fn send_receipt(&mut self, message: Message) {
+    fn send_receipt(&mut self, mut message: Message) {
         if self.is_ledger_input_committed {
-            self.flow_control.send_receipt(message, &mut self.transport);
+            self.flow_control.send_receipt(&mut message, &mut self.transport);
         } else {
-            self.flow_control.send_message(message, &mut self.transport);
+            self.flow_control.send_message(&mut message, &mut self.transport);
         }
     }
 
-    fn send(&mut self, message: Message) {
+    fn send(&mut self, mut message: Message) {
         match message.kind {
             MessageKind::Call { ref target, .. } if self.is_for_ledger_entry(target.vat) => {
                 self.transport.immediate_messages.push_back(message);
@@ -216,7 +216,7 @@ impl MessageSink for Router {
             {
                 self.shorten_reply(message, target, status);
             }
-            _ => self.flow_control.send_message(message, &mut self.transport),
+            _ => self.flow_control.send_message(&mut message, &mut self.transport),
         }
     }
 }

@@ -183,7 +183,7 @@ impl LedgerService {
         &mut self,
         origin: ShardId,
         token: u64,
-        message: Message,
+        message: &mut Message,
         host: &mut dyn Host,
     ) -> Result<u64, StateError> {
         let mut operation = Operation::new(self, host);

@@ -142,20 +142,20 @@ impl<'a> Operation<'a> {
     }
 
     #[inline]
-    pub fn dispatch_message(&mut self, origin: ShardId, token: u64, message: Message) -> Result<(), StateError> {
+    pub fn dispatch_message(&mut self, origin: ShardId, token: u64, message: &mut Message) -> Result<(), StateError> {
         self.fuel_used += MESSAGE_FUEL + message.payload.len() as u64 * BYTE_FUEL;
         match message.kind {
             MessageKind::Reply { target, status } if target.vat.index() != 0 => {
-                self.handle_converted_reply(target, status, message)
+                self.handle_converted_reply(target, status, message.take())
             }
             MessageKind::Reply { target, status } if self.service.queries.is_pending(target.call_id) => {
-                self.handle_query_reply(target.call_id, status, &message)
+                self.handle_query_reply(target.call_id, status, message)
             }
-            MessageKind::Reply { target, status } => self.handle_policy_reply(target.call_id, status, &message),
+            MessageKind::Reply { target, status } => self.handle_policy_reply(target.call_id, status, message),
             MessageKind::Call { ref target, .. }
                 if target.vat.index() == 0 && message.sender.role().is_some_and(Role::is_system_contract) =>
             {
-                let Envelope { cut_number, message: peer_message } = Envelope::decode(&message, self.shard())?;
+                let Envelope { cut_number, message: peer_message } = Envelope::decode(message, self.shard())?;
                 self.observe_message(cut_number, &peer_message);
                 self.handle_peer_message(origin, message.account, peer_message)
             }

@@ -214,6 +214,19 @@ impl Message {
         Self::new_reply(sender, account, target, status, text.into().into())
     }
 
+    /// Moves the message out, and leaves an empty reply.
+    ///
+    /// A function that borrows a message and then passes it on by value copies all of it. The frequent paths therefore pass
+    /// references, and call this where they store a message.
+    #[inline(always)]
+    pub fn take(&mut self) -> Self {
+        let Self { sender, account, .. } = *self;
+        let target = ReplyTarget { vat: sender, call_id: 0, account };
+        let kind = std::mem::replace(&mut self.kind, MessageKind::Reply { target, status: Status::Ok });
+        let (references, payload) = (std::mem::take(&mut self.references), std::mem::take(&mut self.payload));
+        Self { sender, account, kind, references, payload }
+    }
+
     #[inline]
     pub fn receiver(&self) -> VatId {
         match &self.kind {

@@ -72,7 +72,8 @@ impl WorkMeter {
 
     #[inline]
     pub fn has_time(&self) -> bool {
-        self.get_phase_time() < PHASE_TIME
+        // A `Duration` would take a division.
+        self.phase_start.is_none_or(|phase_start| self.step_start.0 < phase_start.0 + PHASE_TIME.as_micros() as u64)
     }
 
     /// The step counts from the end of the previous one, which saves a reading of the clock.
@@ -108,8 +109,9 @@ impl WorkMeter {
     pub fn finish_step(&mut self) -> Option<(Payer, Duration)> {
         let clocks = self.clocks.filter(|_| self.phase_start.is_some())?;
         let now = (clocks.read_time)();
-        let overrun = (now - std::mem::replace(&mut self.step_start, now)).saturating_sub(self.priced_cost);
-        let payer = self.payer.take().filter(|_| overrun >= MIN_OVERRUN)?;
+        let start = std::mem::replace(&mut self.step_start, now);
+        let payer = self.payer.take().filter(|_| now.0 >= start.0 + MIN_OVERRUN.as_micros() as u64)?;
+        let overrun = Some((now - start).saturating_sub(self.priced_cost)).filter(|&overrun| overrun >= MIN_OVERRUN)?;
         Some((payer, self.record_overrun(payer.0, overrun, clocks))).filter(|(_, cost)| !cost.is_zero())
     }
 

@@ -96,7 +96,7 @@ impl Vats {
     /// Queues a message for a contract, ledger or escrow of this shard. The next batch holds either its turn or the
     /// message itself.
     #[inline]
-    pub fn deliver(&mut self, message: Message, context: &mut VatContext) -> Result<(), StateError> {
+    pub fn deliver(&mut self, message: &mut Message, context: &mut VatContext) -> Result<(), StateError> {
         self.deliver_to_inbox(message.receiver(), message, context)
     }
 
@@ -104,12 +104,12 @@ impl Vats {
     pub fn deliver_to_inbox(
         &mut self,
         id: VatId,
-        message: Message,
+        message: &mut Message,
         context: &mut VatContext,
     ) -> Result<(), StateError> {
         let (vat, shared) = self.load_vat(id, context)?;
         shared.delivery.delivered_count += 1;
-        if kenvat_shard_state::is_refusal_report(&message) {
+        if kenvat_shard_state::is_refusal_report(message) {
             // An escrow answers the one-way calls that a ledger has passed on to it, also if they succeed.
             let is_success = matches!(message.kind, MessageKind::Reply { status: Status::Ok, .. });
             if vat.record.state != VatState::Deleted && !is_success {

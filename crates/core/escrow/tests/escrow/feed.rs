@@ -55,7 +55,7 @@ impl Fixture {
     }
 
     fn send_call(&mut self, sender: VatId, call: Call) {
-        self.escrow.handle_message(call.into_message(sender, ACCOUNT), &mut self.host).unwrap();
+        self.escrow.handle_message(&mut call.into_message(sender, ACCOUNT), &mut self.host).unwrap();
     }
 
     /// The offer's key is its id.

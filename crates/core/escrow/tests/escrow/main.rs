@@ -141,7 +141,7 @@ fn contract_of_the_same_shard_gets_at_once_only_the_answers_to_its_decisions() {
             payload: encode_payload(arguments).0.into(),
         };
         let delivery_count = (1..).find(|_| {
-            driver.escrow.handle_message(message.clone(), &mut driver.current.host).unwrap();
+            driver.escrow.handle_message(&mut message.clone(), &mut driver.current.host).unwrap();
             message = driver.current.host.messages.pop().unwrap();
             message.receiver() == agent
         });
@@ -188,7 +188,7 @@ fn every_refused_add_is_refunded() {
         let payload = encode_payload(&(7, (3, 4), account.0, handle, handle, terms)).0.into();
         let passed_right_count = usize::from(matches!(agent, Reference::Reply(_)));
         let message = Message { sender: ledger, account, kind, references: [agent, object.clone()].into(), payload };
-        driver.escrow.handle_message(message, &mut driver.current.host).unwrap();
+        driver.escrow.handle_message(&mut { message }, &mut driver.current.host).unwrap();
         let [refund, others @ ..] = &std::mem::take(&mut driver.current.host.messages)[..] else {
             panic!("no message")
         };

@@ -268,7 +268,7 @@ impl Driver {
         };
         let references = objects.iter().map(|&vat| Reference::Object(ObjectReference::new(vat, 9))).collect();
         let message = Message { sender, account, kind, references, payload: payload.into() };
-        self.escrow.handle_message(message, &mut self.current.host).unwrap();
+        self.escrow.handle_message(&mut { message }, &mut self.current.host).unwrap();
     }
 
     pub fn call_method(

@@ -182,9 +182,10 @@ impl BuiltInObjects<'_, '_> {
         self.save_copy_progress(Progress::Complete);
         self.services.quota_copy.may_lack_overrides = false;
         self.take_held_messages(HELD_REPLY_PREFIX)?.into_iter().for_each(|reply| self.services.router.send(reply));
-        for message in self.take_held_messages(HELD_REGISTRATION_PREFIX)? {
+        for mut message in self.take_held_messages(HELD_REGISTRATION_PREFIX)? {
             let origin = message.sender.shard();
-            self.services.call_ledger(self.context, |ledger, host| ledger.handle_message(origin, 0, message, host))?;
+            self.services
+                .call_ledger(self.context, |ledger, host| ledger.handle_message(origin, 0, &mut message, host))?;
         }
         Ok(())
     }

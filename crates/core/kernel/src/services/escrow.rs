@@ -114,7 +114,7 @@ impl Services {
 
     /// Runs or queues a message for the escrow.
     #[inline]
-    pub fn deliver_to_escrow(&mut self, message: Message, context: &mut Context<'_>) -> Result<(), StateError> {
+    pub fn deliver_to_escrow(&mut self, message: &mut Message, context: &mut Context<'_>) -> Result<(), StateError> {
         let is_from_ledger = message.sender.role() == Some(Role::Ledger);
         if is_from_ledger && self.router.is_ledger_native && !self.escrow.has_ledger_backlog {
             let EscrowRunner { remaining_fuel, remaining_ledger_fuel, .. } = &mut self.escrow;
@@ -133,7 +133,7 @@ impl Services {
     }
 
     #[inline]
-    fn run_escrow_message(&mut self, mut message: Message, context: &mut Context<'_>) -> Result<(), StateError> {
+    fn run_escrow_message(&mut self, message: &mut Message, context: &mut Context<'_>) -> Result<(), StateError> {
         let (sender, account) = (message.sender, message.account);
         self.escrow.message_count += 1;
         let reply_count =
@@ -141,17 +141,17 @@ impl Services {
         self.escrow.remaining_fuel = self.escrow.remaining_fuel.saturating_sub(REFUSAL_FUEL * (1 + reply_count as u64));
         if let MessageKind::Call { target, method, reply, is_pre_admitted, .. } = &message.kind {
             if method == ATTEST_METHOD {
-                send_attestation(message, CodeHash::default(), false, &mut self.router);
+                send_attestation(message.take(), CodeHash::default(), false, &mut self.router);
                 return Ok(());
             }
             let reply = reply.filter(|_| !is_pre_admitted);
             let result = check_restriction(target, method, self.vats.get_time(context.clock)).and_then(|()| {
                 reply.map_or(Ok(()), |reply| {
-                    self.router.admit_turn(&message, account, reply).map_err(create_overload_refusal)
+                    self.router.admit_turn(message, account, reply).map_err(create_overload_refusal)
                 })
             });
             if let Err(refusal) = result {
-                self.router.refuse_message(message, &refusal);
+                self.router.refuse_message(message.take(), &refusal);
                 return Ok(());
             }
         }
@@ -160,11 +160,11 @@ impl Services {
         {
             if generation < context.runtime.admin_token.generation {
                 let reason = "the administrator token was rotated; call get_escrow again";
-                self.router.refuse_message(message, &Refusal::new(Status::Retired, reason));
+                self.router.refuse_message(message.take(), &Refusal::new(Status::Retired, reason));
                 return Ok(());
             }
             target.object_id = ESCROW_INSPECTION_OBJECT;
-            self.escrow.events.extend(describe_operator_call(&message));
+            self.escrow.events.extend(describe_operator_call(message));
         }
         let fuel = self.call_escrow(context, |escrow, host| escrow.handle_message(message, host))?;
         self.forward_escrow_cut(context)?;
@@ -195,11 +195,11 @@ impl Services {
         self.escrow.remaining_ledger_fuel = slice_fuel.max(1);
         self.vats.work_meter_mut().start_phase();
         while self.escrow.has_backlog && self.escrow.remaining_fuel > 0 {
-            let Some(message) = self.vats.pop_service_message(self.escrow.escrow.id(), context.state)? else {
+            let Some(message) = &mut self.vats.pop_service_message(self.escrow.escrow.id(), context.state)? else {
                 (self.escrow.has_backlog, self.escrow.has_ledger_backlog) = (false, false);
                 break;
             };
-            self.start_delivery(message.sender.shard(), &message);
+            self.start_delivery(message.sender.shard(), message);
             self.run_escrow_message(message, context)?;
             self.vats.finish_step(&mut context.runtime.vats);
             if !self.can_drain_inbox() {

@@ -271,7 +271,7 @@ impl ActiveSession<'_, '_> {
     }
 
     /// Saves `message` as an event. A call is answered with null once it is saved.
-    pub fn receive_message(&mut self, message: Message) -> Result<(), StateError> {
+    pub fn receive_message(&mut self, message: &mut Message) -> Result<(), StateError> {
         match &message.kind {
             MessageKind::Reply { target, status } => {
                 let (session, overlay) = (&mut *self.session, &mut self.services.overlay);
@@ -286,7 +286,7 @@ impl ActiveSession<'_, '_> {
                 if result.is_ok()
                     && !is_pre_admitted
                     && reply.is_some()
-                    && !self.can_receive(get_content_bytes(&message))?
+                    && !self.can_receive(get_content_bytes(message))?
                 {
                     result = Err(self
                         .services
@@ -296,7 +296,7 @@ impl ActiveSession<'_, '_> {
                         .into());
                 }
                 if let Err(failure) = result {
-                    self.services.router.refuse_message(message, &failure.into_refusal()?);
+                    self.services.router.refuse_message(message.take(), &failure.into_refusal()?);
                     return Ok(());
                 }
                 if let Some(reply) = *reply {

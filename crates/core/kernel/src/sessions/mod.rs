@@ -299,22 +299,24 @@ impl Sessions {
     pub fn deliver_message(
         &mut self,
         from: ShardId,
-        message: Message,
+        message: &mut Message,
         services: &mut Services,
         context: &mut Context<'_>,
     ) -> Result<(), StateError> {
         match self.find_session(message.receiver(), services, context)? {
             Some(mut active) => {
-                active.send_early_reply(from, &message);
+                active.send_early_reply(from, message);
                 let accounts = [message.account, active.session.record.token.account];
                 let one_way_bytes = matches!(message.kind, MessageKind::Call { reply: None, .. })
-                    .then(|| EVENT_OVERHEAD_BYTES as u64 + get_content_bytes(&message));
+                    .then(|| EVENT_OVERHEAD_BYTES as u64 + get_content_bytes(message));
                 active.receive_message(message)?;
                 if let Some(size_bytes) = one_way_bytes {
                     self.overflows.record_call(accounts, size_bytes, services, context)?;
                 }
             }
-            None => services.router.refuse_message(message, &Refusal::new(Status::VatDeleted, UNKNOWN_SESSION_REASON)),
+            None => services
+                .router
+                .refuse_message(message.take(), &Refusal::new(Status::VatDeleted, UNKNOWN_SESSION_REASON)),
         }
         Ok(())
     }

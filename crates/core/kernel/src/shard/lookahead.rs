@@ -123,24 +123,22 @@ impl Shard {
             return Ok(());
         }
         let mut messages = std::mem::take(&mut self.received.messages);
-        let mut remaining_messages = messages.drain(..);
-        for index in 0.. {
+        for index in 0..messages.len() {
             if index % LOOKAHEAD_COUNT == 0 {
-                let group = &remaining_messages.as_slice()[..self.prefetch_messages(remaining_messages.as_slice())];
+                let group = &messages[index..][..self.prefetch_messages(&messages[index..])];
                 let calls = group.iter().filter(|message| matches!(message.kind, MessageKind::Call { .. }));
                 let counts = &context.runtime.cost_limiter().delivery_counts;
                 let accounts = calls.map(|call| call.account).filter(|&account| counts.is_frequent(account));
                 prefetch_budgets(&Lookahead::from_iter(accounts), WorkKind::Deliveries, context);
             }
-            let Some(message) = remaining_messages.next() else { break };
-            self.deliver_message(self.received.origins[index], message, context)?;
+            self.deliver_message(self.received.origins[index], &mut messages[index], context)?;
             // The group's lookahead has covered the receivers of these.
-            while let Some(message) = self.services.router.transport.immediate_messages.pop_front() {
+            while let Some(message) = &mut self.services.router.transport.immediate_messages.pop_front() {
                 self.deliver_message(self.services.shard, message, context)?;
             }
             self.reset_immediate_messages();
         }
-        drop(remaining_messages);
+        messages.clear();
         self.received.messages = messages;
         self.received.origins.clear();
         Ok(())
@@ -150,7 +148,7 @@ impl Shard {
         while let (messages @ [_, ..], _) = self.services.router.transport.immediate_messages.as_slices() {
             let message_count = self.prefetch_messages(messages);
             for _ in 0..message_count {
-                let Some(message) = self.services.router.transport.immediate_messages.pop_front() else { break };
+                let Some(message) = &mut self.services.router.transport.immediate_messages.pop_front() else { break };
                 self.deliver_message(self.services.shard, message, context)?;
             }
         }

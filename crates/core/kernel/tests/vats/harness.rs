@@ -145,7 +145,7 @@ impl Harness {
     }
 
     pub fn deliver(&mut self, message: Message) {
-        self.apply(|vats, context| vats.deliver(message, context));
+        self.apply(|vats, context| vats.deliver(&mut { message }, context));
     }
 
     pub fn run_slice(&mut self) {

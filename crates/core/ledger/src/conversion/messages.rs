@@ -200,9 +200,9 @@ impl Operation<'_> {
     }
 
     fn enter_converted_call(&mut self, (call, treasury_epoch): (Message, Option<Epoch>)) -> Result<(), StateError> {
-        let Some(call) = self.resolve_mint(call, treasury_epoch)? else { return Ok(()) };
+        let Some(mut call) = self.resolve_mint(call, treasury_epoch)? else { return Ok(()) };
         let token = if is_delegated_session_id(call.sender.0) { Owner::UNKNOWN_TOKEN } else { 0 };
-        self.handle_call(call, token, true)
+        self.handle_call(&mut call, token, true)
     }
 
     /// Handles a reply to a ledger's own vat. One without [`REQUIRED_REPLY_FLAG`] is the verdict on a Wasm ledger's request, which

@@ -43,15 +43,15 @@ fn get_flow(call: &Call, route: &Route, own_shard: ShardId) -> Option<Flow> {
 impl Operation<'_> {
     /// Handles a call of a ledger's object from a vat, a session or a built-in object of this shard.
     #[inline]
-    pub fn handle_call(&mut self, mut message: Message, token: u64, is_converted: bool) -> Result<(), StateError> {
-        let stamp_us = take_stamp_us(&mut message);
-        match self.decode_call(&message, token) {
+    pub fn handle_call(&mut self, message: &mut Message, token: u64, is_converted: bool) -> Result<(), StateError> {
+        let stamp_us = take_stamp_us(message);
+        match self.decode_call(message, token) {
             Ok(mut call) => {
                 self.date_key(&mut call, stamp_us)?;
                 self.enter_call(Call { is_converted, ..call })
             }
             Err(failure) => {
-                refuse_message(message, &failure.into_refusal()?, |reply| self.host.send_message(reply));
+                refuse_message(message.take(), &failure.into_refusal()?, |reply| self.host.send_message(reply));
                 Ok(())
             }
         }

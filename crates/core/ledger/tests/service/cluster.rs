@@ -270,7 +270,7 @@ impl Cluster {
 
     fn handle_message(&mut self, origin: ShardId, shard: ShardId, message: Message) {
         let Shard { service, host } = &mut self.shards[shard.0 as usize - 1];
-        service.handle_message(origin, self.token, message, host).unwrap();
+        service.handle_message(origin, self.token, &mut { message }, host).unwrap();
         self.collect_messages(shard);
     }
 

@@ -34,9 +34,9 @@ impl Arrivals {
         self.message_count
     }
 
-    pub fn push_message(&mut self, list: &mut ArrivalList, message: Message) {
+    pub fn push_message(&mut self, list: &mut ArrivalList, message: &mut Message) {
         let index = self.entries.len() as u32;
-        self.entries.push(Arrival { message: Some(message), next_index: 0 });
+        self.entries.push(Arrival { message: Some(message.take()), next_index: 0 });
         if list.message_count == 0 {
             list.first_index = index;
         } else {

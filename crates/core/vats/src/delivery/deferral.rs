@@ -15,16 +15,16 @@ use crate::state::vat::InboxKind;
 const SWEEP_STEP_FUEL: u64 = 8 * READ_BYTES;
 
 impl Dispatcher<'_, '_> {
-    /// Returns the message to handle in place of the vat's next `message`, each with the inbox that holds it. That is
-    /// `message` itself, an earlier one of its sender, or none if `message` has to wait.
+    /// Returns false if the vat's next `message`, which inbox `source` holds, has to wait. Replaces both arguments if an earlier
+    /// message of its sender must run first.
     #[inline]
     pub fn apply_deferral(
         &mut self,
-        message: Message,
-        source: Option<InboxKind>,
-    ) -> Result<Option<(Message, Option<InboxKind>)>, StateError> {
-        if source == Some(InboxKind::Deferred) || self.vat.record.is_suspended {
-            return Ok(Some((message, source)));
+        message: &mut Message,
+        source: &mut Option<InboxKind>,
+    ) -> Result<bool, StateError> {
+        if *source == Some(InboxKind::Deferred) || self.vat.record.is_suspended {
+            return Ok(true);
         }
         let deferred_inbox = self.vat.find_inbox(InboxKind::Deferred);
         let is_behind = deferred_inbox.is_some_and(|inbox| inbox.holds_sender(message.sender));
@@ -37,12 +37,16 @@ impl Dispatcher<'_, '_> {
             is_behind
         };
         if must_wait {
-            self.charge_message_copy(&message);
-            self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
-            self.shared.consume_message(self.vat, source, message.account);
-            return Ok(None);
+            self.charge_message_copy(message);
+            self.shared.enqueue_message(self.vat, InboxKind::Deferred, message);
+            self.shared.consume_message(self.vat, *source, message.account);
+            return Ok(false);
         }
-        if is_behind { self.release_earlier_message(message, source) } else { Ok(Some((message, source))) }
+        if is_behind {
+            let Some(next) = self.release_earlier_message(message.take(), *source)? else { return Ok(false) };
+            (*message, *source) = next;
+        }
+        Ok(true)
     }
 
     /// A task may await `message`, which must not overtake the deferred calls of its sender. Those therefore run first.

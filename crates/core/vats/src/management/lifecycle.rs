@@ -135,7 +135,7 @@ impl Vats {
             growth_bytes: 0,
         };
         let sender = VatId::new(shared.shard, Role::Kernel, 0);
-        self.deliver(Message { sender, account, kind, references, payload: payload.into() }, context)?;
+        self.deliver(&mut Message { sender, account, kind, references, payload: payload.into() }, context)?;
         Ok(Ok(id))
     }
 

@@ -293,17 +293,22 @@ impl Dispatcher<'_, '_> {
     }
 
     pub fn run_next_message(&mut self) -> Result<bool, StateError> {
-        let Some((message, source)) = self.shared.find_next_message(self.vat, self.context.state)? else {
+        if self.vat.arrivals.message_count() == 0 && self.vat.inboxes.iter().all(Option::is_none) {
             return Ok(false);
-        };
-        let Some((message, source)) = self.apply_deferral(message, source)? else { return Ok(true) };
-        let (account, sender) = (message.account, message.sender);
-        if let Some(flow) = self.find_postponing_flow(&message) {
-            self.shared.postpone_message(self.vat, source, &message, flow);
+        }
+        // Unlike `?`, a borrow does not copy the message.
+        let mut result = self.shared.find_next_message(self.vat, self.context.state);
+        let Ok(Some((message, source))) = &mut result else { return result.map(|_| false) };
+        if !self.apply_deferral(message, source)? {
             return Ok(true);
         }
-        if !self.has_space_for_answers(&message)? {
-            self.shared.block_message(self.vat, source, &message);
+        let (account, sender, source) = (message.account, message.sender, *source);
+        if let Some(flow) = self.find_postponing_flow(message) {
+            self.shared.postpone_message(self.vat, source, message, flow);
+            return Ok(true);
+        }
+        if !self.has_space_for_answers(message)? {
+            self.shared.block_message(self.vat, source, message);
             self.schedule_retry(InputSource::Sender(sender), &"the answers to the rights to reply in it have no space");
             return Ok(true);
         }
@@ -311,27 +316,27 @@ impl Dispatcher<'_, '_> {
             && matches!(message.kind, MessageKind::Call { .. })
             && self.postpone_step()
         {
-            self.shared.retain_message(self.vat, source, &message);
+            self.shared.retain_message(self.vat, source, message);
             return Ok(false);
         }
-        self.charge_message_copy(&message);
-        if let Some(refusal) = self.find_refusal(&message) {
-            match create_transfer_reversal(&message, &refusal) {
+        self.charge_message_copy(message);
+        if let Some(refusal) = self.find_refusal(message) {
+            match create_transfer_reversal(message, &refusal) {
                 Some(reversal) => self.sink.send(reversal),
-                None => self.refuse_message(message, &refusal),
+                None => self.refuse_message(message.take(), &refusal),
             }
         } else if matches!(&message.kind, MessageKind::Call { method, .. } if method == ATTEST_METHOD) {
-            send_attestation(message, self.vat.record.code_hash, self.vat.record.is_upgradable, self.sink);
+            send_attestation(message.take(), self.vat.record.code_hash, self.vat.record.is_upgradable, self.sink);
         } else if self.vat.record.is_suspended {
-            self.shared.enqueue_message(self.vat, InboxKind::Deferred, &message);
-        } else if self.is_behind_continuation(&message) {
-            self.shared.block_message(self.vat, source, &message);
+            self.shared.enqueue_message(self.vat, InboxKind::Deferred, message);
+        } else if self.is_behind_continuation(message) {
+            self.shared.block_message(self.vat, source, message);
             return Ok(true);
         } else if self.ensure_resident()? && !self.vat.has_continuation() {
-            return self.run_turn(&Turn::new(Trigger::Message(message, source))).map(|()| true);
+            return self.run_turn(&Turn::new(Trigger::Message(message.take(), source))).map(|()| true);
         } else {
             // The load is incomplete, or it has revealed a continuation.
-            self.shared.retain_message(self.vat, source, &message);
+            self.shared.retain_message(self.vat, source, message);
             return Ok(self.vat.has_continuation());
         }
         self.shared.consume_message(self.vat, source, account);
