@@ -359,11 +359,17 @@ impl Accounts {
     /// Returns the quotas as lowered by the storage allowance.
     #[inline]
     pub fn get_quotas(&self, account: AccountId) -> Quotas {
+        self.select_quotas(account, |quotas| *quotas)
+    }
+
+    /// Applies `select` to the result of [`Self::get_quotas`], without copying all of that.
+    #[inline]
+    pub fn select_quotas<T>(&self, account: AccountId, select: impl FnOnce(&Quotas) -> T) -> T {
         let quotas = self.get_configured_quotas(account);
         if self.disk_pool.is_limiting() {
-            return self.get_allowance(account).lower_quotas(quotas, self.get_usage(account));
+            return select(&self.get_allowance(account).lower_quotas(quotas, self.get_usage(account)));
         }
-        *quotas
+        select(quotas)
     }
 
     /// Returns what the shard's disks permit the loaded `account`.

@@ -10,7 +10,7 @@ use kenvat_sandbox::limits::MAX_HEAP_BYTES;
 use kenvat_sandbox::{TurnFailure, TurnLimits, TurnOutcome};
 use kenvat_shard_state::batch_limits::MAX_TURN_WRITTEN_BYTES;
 use kenvat_shard_state::object_ids::LEDGER_RECOVERY_OBJECT;
-use kenvat_shard_state::{Flow, Payer, WorkKind, is_system_contract};
+use kenvat_shard_state::{Flow, Payer, Quotas, WorkKind, is_system_contract};
 
 use super::crash_defense::Activity;
 use super::guest_call::{GuestCall, GuestEnvironment, TimedOutcome};
@@ -131,8 +131,12 @@ impl Dispatcher<'_, '_> {
     }
 
     pub fn get_contract_limits(&self) -> TurnLimits {
+        self.shared.accounts.select_quotas(self.vat.record.account, |quotas| self.derive_limits(quotas))
+    }
+
+    #[inline]
+    fn derive_limits(&self, quotas: &Quotas) -> TurnLimits {
         let (accounts, record) = (&self.shared.accounts, &self.vat.record);
-        let quotas = accounts.get_quotas(record.account);
         let usage = accounts.get_usage(record.account);
         // Unlike a later turn, a spawn is not repeated.
         let must_wait = accounts.disk_pool.exceeds_growth_step(record.account, usage)

@@ -117,9 +117,11 @@ impl TurnHost<'_> {
     }
 
     fn check_queue_quota(&mut self) -> Result<(), Status> {
-        let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
+        let usage = self.accounts.get_usage(self.account);
         // The factor leaves a margin for contracts whose callers fill the quota.
-        if usage.queued_message_count / 4 > quotas.max_queued_messages {
+        if usage.queued_message_count / 4
+            > self.accounts.select_quotas(self.account, |quotas| quotas.max_queued_messages)
+        {
             let limit = self.accounts.get_configured_quotas(self.account).max_queued_messages;
             self.lowered_quota = (usage.queued_message_count / 4 <= limit).then_some("max_queued_messages");
             self.sink.count_refusal(self.account, RefusalRule::InboxQuota);
@@ -130,13 +132,17 @@ impl TurnHost<'_> {
 
     /// A small reply is never refused, so its call is.
     fn reserve_reply(&mut self, is_urgent: bool, is_for_ledger: bool, is_relayed: bool) -> Result<(), Status> {
-        let (usage, quotas) = (self.accounts.get_usage(self.account), self.accounts.get_quotas(self.account));
+        let usage = self.accounts.get_usage(self.account);
         // A vat gets half of what the account's others leave, so one whose callees never answer stops no other.
         let call_count = (usage.contract_call_count + self.pending_call_count) / 2 + self.effects.call_count;
         let limit_factor = 1 + u64::from(is_urgent);
         // A ledger answers a cancel at once, and refuses a new offer by its own lowered quota.
         let unit_bytes = if is_urgent && is_for_ledger { 1 } else { QUEUED_MESSAGE_BYTES };
-        let limit = if is_relayed { u64::MAX } else { quotas.max_pending_calls };
+        let limit = if is_relayed {
+            u64::MAX
+        } else {
+            self.accounts.select_quotas(self.account, |quotas| quotas.max_pending_calls)
+        };
         let max_count =
             self.accounts.get_allowance(self.account).lower_limit(limit, unit_bytes).saturating_mul(limit_factor);
         let Some(spare_count) = max_count.checked_sub(call_count + 1) else {

@@ -252,7 +252,7 @@ impl Host for TurnHost<'_> {
             if weight > limit {
                 return Err(TurnFailure::Aborted(format!("c-list size {weight} exceeds max_references {limit}")));
             }
-            if weight > self.accounts.get_quotas(self.account).max_references {
+            if weight > self.accounts.select_quotas(self.account, |quotas| quotas.max_references) {
                 return Err(create_disk_failure("max_references"));
             }
         }
