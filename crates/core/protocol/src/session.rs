@@ -347,10 +347,10 @@ pub enum EventKind {
 
 /// Output for a client. The session saves it until the client confirms it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Event {
+pub struct Event<P = Bytes> {
     pub index: u64,
     pub kind: EventKind,
-    pub payload: Bytes,
+    pub payload: P,
     pub references: SmallVec<[ReceivedReference; 1]>,
 }
 

@@ -4,11 +4,18 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use kenvat_protocol::client::ClientAddress;
-use kenvat_protocol::session::SessionResponse;
+use kenvat_protocol::message::Payload;
+use kenvat_protocol::session::{Event, SessionResponse};
 use kenvat_protocol::{BatchId, ShardId, VatId};
 
 pub enum GatedOutput {
     Response(ClientAddress, SessionResponse),
+    /// A short payload stays in place until the commit. Its allocation would be freed by another thread, and out of the cache.
+    Event {
+        to: ClientAddress,
+        session: VatId,
+        event: Event<Payload>,
+    },
     /// Saved events, which are read from the committed state when they are sent.
     SavedEvents {
         to: ClientAddress,

@@ -7,7 +7,7 @@ use kenvat_flow_control::{CallAccounts, UPDATE_INTERVAL};
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::message::{
     MAX_METHOD_BYTES, MAX_PAYLOAD_BYTES, MAX_REFERENCE_COUNT, MAX_RESTRICTION_METHOD_COUNT, Message, MessageKind,
-    ObjectReference, Reference, ReplyTarget,
+    ObjectReference, Payload, Reference, ReplyTarget,
 };
 use kenvat_protocol::session::{
     ClientHandle, Command, Event, EventKind, MAX_BUILT_IN_PAYLOAD_BYTES, MAX_DROPPED_SLOT_COUNT, ReceivedReference,
@@ -18,7 +18,8 @@ use kenvat_protocol::throttle::get_session_scope;
 use kenvat_protocol::{AccountId, Role, Status, VatId};
 use kenvat_shard_state::cost::{COMMAND_CREDIT, Credit, INPUT_COST, get_output_cost};
 use kenvat_shard_state::{
-    Admission, Failure, Flow, MessageSink, Payer, Refusal, RefusalRule, Value, WorkKind, check_size, get_content_bytes,
+    Admission, Failure, Flow, GatedOutput, MessageSink, Payer, Refusal, RefusalRule, Value, WorkKind, check_size,
+    get_content_bytes,
 };
 use smallvec::SmallVec;
 
@@ -277,7 +278,7 @@ impl ActiveSession<'_, '_> {
                 let (session, overlay) = (&mut *self.session, &mut self.services.overlay);
                 session.call_log.remove_call(session.id, target.call_id, overlay, self.context.state)?;
                 let kind = EventKind::Reply { sequence: target.call_id, status: *status as u32 };
-                self.emit_expected_event(kind, message.payload.to_bytes(), &message.references);
+                self.emit_expected_event(kind, std::mem::take(&mut message.payload), &message.references);
             }
             MessageKind::Call { target, method, reply, is_pre_admitted, .. } => {
                 let mut result =
@@ -322,18 +323,18 @@ impl ActiveSession<'_, '_> {
     fn emit_event(&mut self, kind: EventKind, payload: Bytes, references: &[Reference]) {
         self.session.progress.expected_event_count += 1;
         self.mark_dirty();
-        self.emit_expected_event(kind, payload, references);
+        self.emit_expected_event(kind, payload.into(), references);
     }
 
-    fn emit_expected_event(&mut self, kind: EventKind, payload: Bytes, references: &[Reference]) {
+    fn emit_expected_event(&mut self, kind: EventKind, payload: Payload, references: &[Reference]) {
         let references = references.iter().map(|reference| self.receive_reference(reference)).collect();
         let event = Event { index: self.session.last_event() + 1, kind, payload, references };
         self.buffer.clear();
         write_value(self.buffer, &event);
         self.session.save_event(self.buffer, self.services);
         self.session.last_batch = self.services.gate.open_batch();
-        if let Some(address) = self.session.address {
-            self.services.gate.push_response(address, SessionResponse::Event { session: self.session.id, event });
+        if let Some(to) = self.session.address {
+            self.services.gate.push_output(GatedOutput::Event { to, session: self.session.id, event });
         }
         self.send_advice(AdviceCause::Event);
     }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Deref;
 
 use bytes::Bytes;
+use serde::{Serialize, Serializer};
 
 /// Immutable bytes that are stored in place up to `CAPACITY`, which must be below 256, and shared beyond it.
 ///
@@ -98,6 +99,14 @@ impl<const CAPACITY: usize, Other: AsRef<[u8]> + ?Sized> PartialEq<Other> for In
     }
 }
 
+/// The encoding is that of [`Bytes`].
+impl<const CAPACITY: usize> Serialize for InlineBytes<CAPACITY> {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
 impl<const CAPACITY: usize> fmt::Debug for InlineBytes<CAPACITY> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "b\"{}\"", self.escape_ascii())
@@ -121,6 +130,7 @@ mod tests {
             for value in &values {
                 assert_eq!(value, expected);
                 assert_eq!(value.to_bytes(), expected);
+                assert_eq!(crate::codec::encode_value(value), crate::codec::encode_value(&value.to_bytes()));
             }
             assert_eq!(values[1].as_ptr() == expected.as_ptr(), length > 8, "only a long value shares the buffer");
         }
