@@ -16,9 +16,25 @@ The load is saturating. Both builds use the [execution profile](profile-guided-b
 No swap was rejected. In the second comparison the ranges per CPU-second do not overlap, so that loss is real. The rates per second say little, because most runs
 halve their rate for about 3 s, inside or outside the 6 s that are measured.
 
-**Where it may come from.** The loss was not attributed. These changes are on the path of a plain swap:
+## Where it comes from
 
-- The stale profile. A new one must be recorded before the rest can be judged.
-- [Measured slices](measured-slices.md) read the clock for each request and delivery, and end a phase after 10 ms.
-- `count_ledger_step` updates an account's usage for each message between two shards' ledger services.
-- The [guards of the call order](bugs/read-includes-later-payout.md) add checks to each offer and payout.
+The kernels of eb2b6643 and 10f133e6 ran the same 2,524 swaps under Callgrind, both without the profile ([method](swap-instructions.md#method)).
+
+| Per swap | 0.4.0 | With the fixes | Difference |
+|---|---|---|---|
+| Instructions | 211,700 | 221,700 | +4.7% |
+| Misses of the instruction cache | 11,480 | 12,330 | +7.4% |
+| Misses of a 1 MiB cache | 1,510 | 1,570 | +3.8% |
+| Bytes; operations in the log | 1,121; 13.4 | 1,122; 13.3 | None |
+
+| Part of the 10,000 instructions | Instructions | Won back |
+|---|---|---|
+| [Measured slices](measured-slices.md): 19 readings of the clock, and their arithmetic | 3,900 | 1,800: an append to an inbox needs no reading |
+| Further copies of messages and calls | 1,800 | All: messages are passed by reference |
+| The delivery of a message, which starts its step and checks the time | 1,300 | None |
+| The rest, of which no function has over 400: the [guards of the call order](bugs/read-includes-later-payout.md), `count_ledger_step`, the limits of groups and tokens | 3,000 | None. [Other changes](swap-instructions.md#changes) save 6,000. |
+
+Kernel threads take 62% of a saturated node's time, so the fixes' code explains a ratio of 0.96 to 0.97. **The remaining 0.85 was not measured by itself.** The likely cause is the stale
+profile: it [once gained 1.2 times](profile-guided-build.md#a-committed-profile), and the fixes changed the functions into which most of a delivery is inlined. Changes outside the kernel were not counted.
+
+The guess that `count_ledger_step` mattered was wrong: a plain swap sends no message between two ledger services.
