@@ -36,9 +36,25 @@ Shares are of the nodes' samples, from two builds that ran at the same time on a
 | [An index of the accounts with overrides](../crates/core/shard-state/src/override_index.rs) answers for the quotas and the status of all others. An escrow's shard had read and kept about 300 bytes for every trader, in a table whose growth stalled it. | Two reads fewer for each pair of account and shard. The accounts' share fell from 1.0% to 0.6%. |
 | A flush loads the hash slots and groups of 16 operations at once, and asks the Bloom filters only about keys that end up deleted. | 18% to 28% less time for captured batches, with cold caches. Its threads' share fell from 6.8% to 4.8%. |
 | A leader hashes the memtable's operations only for the tables that it reads. | From 1.6% to 0.8%, which includes the insertions of the first row |
-| [A fold carries the current hour's usage over](usage-counters.md#carried-sums), instead of reading and writing three rows for each account. | See the result. |
+| [A fold carries the current hour's usage over](usage-counters.md#carried-sums), instead of reading and writing three rows for each account. | Not measured by itself. With the next two rows, reads of the store fell from about 3 per swap to 0.02. |
 | The limiter keeps no budget for an account's first three prepaid deliveries in 100 ms. Each thread had one for every trader. | Loading and renewing budgets fell from 1.0% to 0.5%. |
 | A ledger's step counts its fuel without loading the account. The fixes after 0.4.0 had added that load. | Not measured. A plain swap has no step. |
+
+## Result
+
+The same command and kind of build, three runs each. The two columns are from different hosts of one kind and did not alternate, and the runs of 0.4.0 differ by 14% among themselves.
+The second has the bug fixes after 0.4.0, but not the later work on [the plain swap](swap-instructions.md) or the node's loop.
+
+| | 0.4.0 | With all changes (9411503e) | Ratio of the medians | Required |
+|---|---|---|---|---|
+| Swaps per CPU-second | 3,858; 4,405; 3,916 | 4,838; 4,997; 5,051 | 1.28 | 1.5, **missed** |
+| p99, ms | 87; 61; 82 | 46; 47; 44 | 0.56 | 0.65 |
+| p50, ms | 30; 26; 36 | 23; 23; 23 | 0.77 | |
+| Kernel threads, µs per swap | 167; 145; 169 | 136; 134; 132 | 0.80 | |
+| Flushes, µs per swap | 30; 23; 26 | 12; 11; 10 | 0.42 | |
+| Merges, µs per swap | 15; 10; 11 | 8; 8; 6 | 0.73 | |
+
+**Part of the gain is postponed work.** The usage rows of the benchmark's set-up are now written at the end of the hour, or for a report. A run that crosses a full hour still pays for them, once.
 
 ## Wrong guesses
 

@@ -60,6 +60,20 @@ After 0.4.0, an offer [opens only after its caller's earlier debits](bugs/read-i
 nearly always has an offer that awaits a verdict, so its swaps took nine commits, against at most seven in 0.3.0. The purse's shard now reports a covered offer at once, as it did only to its own
 entry, which restores the seven.
 
+**Converted purses remain slower than 0.3.0.** `scripts/bench-conversion 0.3.0 9411503e 0.1 66500` on one quiet 32-core host gave these figures, from one run each. Both builds lacked the
+execution profile and LTO, which affects the native ledger more than 0.3.0's WebAssembly one, so the ratios are not comparable with those of the released 0.4.0.
+
+| 0.3.0; converted | On a disk | On tmpfs |
+|---|---|---|
+| Saturated: swaps per second | 114,642; 90,860 (0.79) | 189,308; 119,743 (0.63) |
+| Saturated: swaps per CPU-second | 7,761; 4,738 | 7,960; 4,628 |
+| Saturated: rejected swaps, converted | 16,946 | 538 |
+| At 66,500 per second: p50, ms | 41; 61 | 22; 28 |
+| At 66,500 per second: p99, ms | 67; 96 (1.4), with 860 rejected | 32; 44 (1.4) |
+
+The deferral is a small part of that. On three nodes of a loaded host, it added 0.5 messages and 175 bytes of log per swap, and an estimated 1% to 3% of the CPU time. 0.3.0 needs about 9 messages.
+There, the processes that compile modules again after the restart also had 11% of the samples of a converted run, and almost none of 0.3.0's. Their share in the table's runs is not known.
+
 | Not built | Why not |
 |---|---|
 | Checking the destination at the payout, by the times of its revocations, which saves 4 of 14 messages | Clocks alone would then decide whether a revocation diverts an offer that was already open. |
