@@ -50,6 +50,8 @@ pub struct CreditBudget {
     delivered_count: u64,
     /// Whether the worker has measured spare time, however long its slices are.
     pub has_spare_time: bool,
+    /// Whether a burst has saturated the worker. If it then waits for a disk, more credit would only lengthen that disk's queue.
+    pub is_growth_paused: bool,
     period: u64,
     /// Indexed by age in periods.
     totals: [PeriodTotal; 2],
@@ -63,6 +65,7 @@ impl CreditBudget {
             slice_count: 0,
             delivered_count: 0,
             has_spare_time: false,
+            is_growth_paused: false,
             period: 0,
             totals: Default::default(),
         }
@@ -85,7 +88,10 @@ impl CreditBudget {
         let used_percent = self.get_used_percent();
         if is_busy || used_percent < MIN_USED_PERCENT {
             self.budget_bytes = self.min_budget_bytes.max(self.budget_bytes / 2);
-        } else if used_percent > MAX_USED_PERCENT && self.budget_bytes / MAX_BUDGET_FACTOR < self.min_budget_bytes {
+        } else if !self.is_growth_paused
+            && used_percent > MAX_USED_PERCENT
+            && self.budget_bytes / MAX_BUDGET_FACTOR < self.min_budget_bytes
+        {
             self.budget_bytes = self.budget_bytes.saturating_mul(2);
         }
     }
@@ -159,6 +165,14 @@ mod tests {
         let mut demands = [true, false].map(|is_loopback| Demand { is_loopback, ..Demand::default() });
         demands.iter_mut().for_each(|demand| budget.record_request(demand, u32::MAX, Timestamp::ZERO));
         assert_eq!(demands.map(|demand| budget.get_share_bytes(&demand)), [1_000_000, 500_000]);
+    }
+
+    #[test]
+    fn budget_keeps_its_size_while_its_growth_is_paused() {
+        let (mut budget, mut demand) = (CreditBudget::new(1_000), Demand::default());
+        (budget.has_spare_time, budget.is_growth_paused) = (true, true);
+        (0..5).for_each(|period| budget.record_request(&mut demand, u32::MAX, Timestamp(period * PERIOD_US)));
+        assert_eq!(budget.get_share_bytes(&demand), 1_000);
     }
 
     #[test]

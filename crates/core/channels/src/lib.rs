@@ -278,6 +278,11 @@ impl Channels {
         self.find_sender(peer).is_some_and(|sender| sender.is_backlog_too_long(factor))
     }
 
+    /// Estimates how long a new message to `peer` would wait for credit.
+    pub fn estimate_wait(&self, peer: ShardId, now: Timestamp) -> std::time::Duration {
+        self.find_sender(peer).map(|sender| sender.estimate_wait(now)).unwrap_or_default()
+    }
+
     /// Has `peer` acknowledge the messages so far right after its commit.
     pub fn request_acknowledgment(&mut self, peer: ShardId) {
         let sender = &mut get_channel(&mut self.channels, peer).sender;

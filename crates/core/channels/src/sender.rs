@@ -116,6 +116,20 @@ impl Sender {
             && length > factor * MAX_WAIT_ROUND_TRIP_COUNT * MIN_ROUND_TRIP_LENGTH
     }
 
+    /// Estimates how long a new message would wait for credit. A few messages do not wait, however long a round trip is.
+    pub fn estimate_wait(&self, now: Timestamp) -> Duration {
+        let unsent_count = self.committed_sequence.saturating_sub(self.sent_sequence);
+        if unsent_count < MIN_ROUND_TRIP_LENGTH {
+            return Duration::ZERO;
+        }
+        let in_flight_count = (self.sent_sequence - self.outbox.acknowledged_sequence()).max(1);
+        self.get_round_trip(now).mul_f64(unsent_count as f64 / in_flight_count as f64)
+    }
+
+    fn get_round_trip(&self, now: Timestamp) -> Duration {
+        self.last_round_trip.max(self.round_trip_sample.map(|sample| now - sample.sent_at).unwrap_or_default())
+    }
+
     fn count_unsent_messages(&self) -> u64 {
         self.outbox.last_sequence() - self.sent_sequence
     }
@@ -137,8 +151,7 @@ impl Sender {
             return self.input_pressure;
         }
         let credit_pressure = 100 * self.estimate_backlog_bytes() / u64::from(self.granted_bytes);
-        let pending_time = self.round_trip_sample.map(|sample| now - sample.sent_at).unwrap_or_default();
-        let round_trip_us = self.last_round_trip.max(pending_time).as_micros() as u64;
+        let round_trip_us = self.get_round_trip(now).as_micros() as u64;
         // A message within the credit still waits for one round trip, which grows with the receiver's iterations.
         let delay_us = credit_pressure.max(100).saturating_mul(round_trip_us) / 100;
         let max_pressure = compute_pressure(self.outbox.message_count(), delay_us);

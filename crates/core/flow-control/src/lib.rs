@@ -9,6 +9,7 @@ mod catch_up;
 mod feedback;
 mod grants;
 mod load_shedding;
+mod offer_admission;
 mod queues;
 mod receiver;
 mod request_backlog;
@@ -89,6 +90,8 @@ pub struct FlowControl {
     /// The requests for grants that have arrived since the last slice, each after its sender.
     received_requests: Vec<(ShardId, GrantRequest)>,
     next_pressure_report: Timestamp,
+    /// Until then, offers are refused if their channel is long.
+    offer_limit_end: Timestamp,
     refusal_counts: BTreeMap<RefusalRule, u64>,
     account_refusal_counts: HashMap<AccountId, u64>,
     shard_count: u32,
@@ -115,6 +118,7 @@ impl FlowControl {
             feedback: BTreeMap::new(),
             received_requests: Vec::new(),
             next_pressure_report: now,
+            offer_limit_end: Timestamp::ZERO,
             refusal_counts: BTreeMap::new(),
             account_refusal_counts: HashMap::default(),
             shard_count: 1,
@@ -204,6 +208,9 @@ impl FlowControl {
         let now = self.now;
         if self.next_pressure_report <= now {
             self.next_pressure_report = now + UPDATE_INTERVAL / 2;
+            if shedder.get_admitted_fraction() < 1.0 {
+                self.offer_limit_end = now + offer_admission::OFFER_LIMIT_TIMEOUT;
+            }
             let shared_pressures = if self.scheduled_pairs.is_empty() {
                 BTreeMap::new()
             } else {

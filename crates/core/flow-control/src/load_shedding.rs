@@ -135,6 +135,11 @@ impl LoadShedder {
         self.meters.get(&Scope::Shared).map_or(0, |meter| meter.mean_pressure)
     }
 
+    /// Returns the fraction of all accounts' calls that clients are asked to send.
+    pub fn get_admitted_fraction(&self) -> f64 {
+        self.meters.get(&Scope::Shared).map_or(1.0, |meter| meter.advice.window().get_fraction())
+    }
+
     /// Returns whether clients have recently been asked to refuse the calls of all accounts, or are about to be.
     pub fn is_overloaded(&self, now: Timestamp) -> bool {
         self.meters.get(&Scope::Shared).is_some_and(|meter| meter.is_overloaded(now))

@@ -14,6 +14,9 @@ const MIN_CURRENT_RATIO: f64 = 0.5;
 /// At four times capacity the pressure settles at 1.3 times the target, and at eight times at 1.5.
 const SUSTAINED_EXPONENT: i32 = 4;
 const AVERAGING_TIME: Duration = Duration::from_secs(2);
+/// Below this ratio the queues are nearly empty, and the average falls [`IDLE_DECAY_FACTOR`] times as fast.
+const IDLE_RATIO: f64 = 0.2;
+const IDLE_DECAY_FACTOR: f64 = 3.0;
 /// An update stands for at most this long. Before that, the worker was idle or stalled.
 const MAX_SAMPLE_TIME: Duration = Duration::from_millis(100);
 /// It is below 1, so that a short excess of up to [`SURGE_RATIO`] refuses nothing.
@@ -42,7 +45,8 @@ impl<const TARGET_PRESSURE: u64> WindowController<TARGET_PRESSURE> {
     pub fn update_window(&mut self, pressure: u64, elapsed_time: Duration) {
         let ratio = pressure as f64 / TARGET_PRESSURE as f64;
         let get_weight = |time: Duration| time.div_duration_f64(AVERAGING_TIME);
-        let average_ratio = (1.0 - get_weight(elapsed_time)) * self.sustained_ratio
+        let decay_factor = if ratio < IDLE_RATIO { IDLE_DECAY_FACTOR } else { 1.0 };
+        let average_ratio = (1.0 - decay_factor * get_weight(elapsed_time)) * self.sustained_ratio
             + get_weight(elapsed_time.min(MAX_SAMPLE_TIME)) * ratio.min(MAX_SUSTAINED_RATIO);
         self.sustained_ratio =
             average_ratio.max(if ratio > SURGE_RATIO { SURGE_SUSTAINED_RATIO } else { MIN_SUSTAINED_RATIO });
@@ -88,6 +92,14 @@ mod tests {
             (0..40).for_each(|_| controller.update_window(0, STEP_TIME));
             assert_eq!(get_admitted_fraction(&controller), 1.0, "a second after load_factor {load_factor}");
         }
+    }
+
+    #[test]
+    fn narrowest_window_opens_within_half_a_second_of_an_empty_queue() {
+        let mut controller = WindowController::default();
+        (0..400).for_each(|_| controller.update_window(1_000, STEP_TIME));
+        (0..20).for_each(|_| controller.update_window(0, STEP_TIME));
+        assert_eq!(get_admitted_fraction(&controller), 1.0);
     }
 
     #[test]

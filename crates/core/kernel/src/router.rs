@@ -141,6 +141,10 @@ impl Admission for Router {
         self.flow_control.charge_window(flow, size_bytes, &mut self.transport.channels);
     }
 
+    fn can_take_offer(&mut self, shard: ShardId) -> bool {
+        self.flow_control.can_take_offer(shard, &self.transport.channels)
+    }
+
     fn record_backlog(&mut self, flow: Flow, size_bytes: u64) {
         self.flow_control.record_backlog(flow, size_bytes);
     }

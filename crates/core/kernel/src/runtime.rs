@@ -84,6 +84,11 @@ const MAX_IDLE_BUSY_FRACTION: f64 = 0.9;
 /// it at that fraction, and its backlog would not drain.
 const MAX_GRID_SPARE_BUSY_FRACTION: f64 = 0.9;
 
+/// For this long after a worker has shed calls for lack of CPU time, its spare time does not raise its credit while it still sheds.
+const BURST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A wider window may be due to slow commits at the ordinary load, which need more credit.
+const MAX_BURST_ADMITTED_FRACTION: f64 = 0.75;
+
 /// The state that all shards of one worker share. None of it is durable.
 pub struct Runtime {
     pub(crate) options: KernelOptions,
@@ -99,6 +104,8 @@ pub struct Runtime {
     pub(crate) rng: ChaCha12Rng,
     /// The recent part of its time in which the worker has not waited for events.
     busy_fraction: f64,
+    /// What remains of [`BURST_TIMEOUT`].
+    remaining_burst_time: Duration,
     pub(crate) vats: VatRuntime,
 }
 
@@ -123,6 +130,7 @@ impl Runtime {
             admin_token,
             is_on_grid: false,
             rng,
+            remaining_burst_time: Duration::ZERO,
             busy_fraction: 1.0,
             vats,
         }
@@ -161,6 +169,12 @@ impl Runtime {
     pub fn record_load(&mut self, busy_time: Duration, period: Duration) {
         self.busy_fraction += LOAD_SAMPLE_WEIGHT * (busy_time.div_duration_f64(period).min(1.0) - self.busy_fraction);
         self.credit.has_spare_time = self.has_spare_time();
+        if !self.credit.has_spare_time && self.load_shedder.get_admitted_fraction() < 1.0 {
+            self.remaining_burst_time = BURST_TIMEOUT;
+        }
+        self.remaining_burst_time = self.remaining_burst_time.saturating_sub(period);
+        self.credit.is_growth_paused = !self.remaining_burst_time.is_zero()
+            && self.load_shedder.get_admitted_fraction() < MAX_BURST_ADMITTED_FRACTION;
         self.vats.cost_limiter.set_idle_time(self.busy_fraction < MAX_IDLE_BUSY_FRACTION);
     }
 

@@ -177,6 +177,10 @@ impl Operation<'_> {
     /// Returns whether a new offer of `account` to the escrow on `shard` must wait in the outbox, and fails if it may not.
     #[inline]
     pub fn check_outbox(&mut self, shard: ShardId, account: AccountId) -> Result<bool, Failure> {
+        if !self.host.get_admission().can_take_offer(shard) {
+            self.host.get_admission().count_refusal(account, RefusalRule::ChannelBacklog);
+            return Err(RefusalRule::ChannelBacklog.to_cause().into());
+        }
         let (flow, outbox) = (Flow { target: get_escrow_vat(shard), account }, &self.service.outbox);
         let oldest = outbox.lanes.get_first(flow).and_then(|slot| outbox.messages.get(slot));
         if oldest.is_none() && !self.host.get_admission().exceeds_window(flow) {

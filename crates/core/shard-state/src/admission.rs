@@ -49,6 +49,11 @@ pub trait Admission {
     /// Makes the message of `flow` that has just been sent take `size_bytes` more of its window.
     fn charge_window(&mut self, _flow: Flow, _size_bytes: u64) {}
 
+    /// Returns false during a burst if a new offer to the escrow on `_shard` would wait long in its channel.
+    fn can_take_offer(&mut self, _shard: ShardId) -> bool {
+        true
+    }
+
     /// Returns a flow of `account` to vats with `role` that [exceeds its window](Self::exceeds_window).
     fn find_flow_exceeding_window(&self, _account: AccountId, _role: Role) -> Option<Flow> {
         None
