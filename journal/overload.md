@@ -222,3 +222,35 @@ accordingly. Advice that an event causes at first skipped the output gate too. T
 The closed loop of `bench hot-mint --local-nodes 6 --purses 4000000` had 538,260 refusals and 383,000 transfers/s at `afcfc53`, against none and 444,000
 at `13e5e0f`, in one run each. That regression is open. The window controller is the suspect, since a build with an earlier version of the
 shares of system contracts, and the old controller, refused none.
+
+## Bursts that collapsed
+
+The load is `swap --local-nodes 6 --scale 0.1 --rate 66500 --warmup-s 8 --duration-s 27 --burst-rate 600000 --threads 8` on one 32-core host, without an execution profile. Temporary traces recorded
+every shard each 100 ms. In all but the last of these runs the host withheld 3 to 8 cores, and its disk slows for seconds at a time. Thousands of settled swaps by second:
+
+| Build | In the burst | After it | Unfinished | What the trace showed |
+|---|---|---|---|---|
+| Before | 14 34 44 41 65 54 33 13 5 | 1 1 0 1 0 2 3 | 3.2 million | Up to 80% of the shards were recovering from the burst's own slow commits. The window never closed, and the queues were full from its third second. |
+| Before | 41 85 35 22 13 23 30 27 6 | 4 1 8 23 12 12 15 | 756,000 | 20% were recovering. The window stayed open beside full request queues. |
+| Before | 73 99 80 118 119 128 124 104 130 | 141 87 61 60 60 60 60 | 0 | No recovery, and shedding worked. |
+| Request pressure and the send window | 56 112 128 129 73 52 41 27 82 | 158 69 66 59 60 61 57 | 0 | Commits rose to 900 ms in the fifth second. The closed loop reached 110,000 just before. |
+| The same | 139 259 216 207 208 121 99 31 45 | 41 88 168 67 59 60 61 | 0 | Commits rose to 1.3 s in the sixth second, and the window *opened* from 28 to 67%. |
+| The same, with a leader killed | 81 92 166 104 74 68 53 103 46 | 137 88 72 75 60 53 68 | 0 | Rejections ended in the fourth second. |
+| The same, with `--http` | 40 75 175 123 94 83 75 62 74 | 74 105 75 78 60 60 61 | 0 | The generator was 1.6 s late. Rejections ended in the fourth second. |
+
+So the collapse on one host has both suspected causes, and slow commits trigger it. The last rows led to the pause of the credit's growth, and to the faster opening of the window.
+
+| Decision | Alternatives |
+|---|---|
+| Packets name the account whose requests wait, so all workers compute the same window for it. | The wait as shared pressure lets one account's flood shed all others. A window from each worker's own queue differs between workers, and one busy shard would shed at 60 ms. |
+| A busy shard narrows its own sessions' window by a linear law without state. | The mean over workers hides such a shard, and its own refusals cost it a replicated event each. The advice uses the session's id as its account, so older clients follow it. |
+| That account's window is only advice. | Enforced at 300%, it refused the calls that were sent before the advice arrived. |
+| The prediction is at most eight times the queue's age. | The first samples predicted waits of 200 s when packets had taken a whole slice. |
+| No limit of 256 calls per slice, which the prototype had. | Not measured again. It would bound a busy shard by its thread's iterations. |
+| A doubled rate of commands rules out an outage. | Requiring that no input waited was not enough: the slices took all requests, 15 of 36 shards started a recovery, and 370,000 messages collected in outboxes. With the rate, none did, and the outboxes peaked at 170,000. |
+| A half-full send window probes the shard. | With replies as its only acknowledgments, the window hid the start of a burst from the shard. |
+| After 3 s, a queue falls back to the limit of 500 ms until it is short. | Otherwise a client that ignores the advice overflows the queue of a fast shard before any call is refused. |
+
+On 100 two-core machines, with `--scale 0.1 --rate 165000 --burst-rate 1000000` and the first two changes, about 500,000 swaps/s settled, but rejections went on for 13 s. The request queues were no longer the
+place of the backlog: 4 million messages were in channels, and 1.15 million offers waited for their windows, at a mean pressure of 88%. The tail was one machine's 67,000 open offers. Each flow may have about 16 messages
+in flight without a grant, and 29,000 flows lead to a busy agent's shard, so an offer is now refused by its channel's wait while the cluster sheds.

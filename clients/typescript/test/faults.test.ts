@@ -259,4 +259,8 @@ test("calls outside the advised window are refused at once, unless they are urge
   advice = { open_us: 0, period_us: 50_000, lifetime_ms: 0 };
   await alice.gold.reference.callUrgent("get_id");
   assert.equal(await offer.inspect(), null, "the advice has expired");
+
+  const waitingCall = alice.gold.reference.callUrgent("get_id");
+  await assert.rejects(offer.inspect(), { code: "Overloaded" }, "the advice lasts while a call awaits its admission");
+  await waitingCall;
 });

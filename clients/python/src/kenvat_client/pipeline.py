@@ -131,14 +131,14 @@ class Pipeline:
     def add_command(self, sequence: int, command: bytes) -> None:
         self.commands[sequence], self._creation_times_s[sequence] = command, time.time()
 
-    def is_admission_open(self) -> bool:
-        """Returns whether the cluster's advice lets an ordinary call pass now. Any thread may call it."""
-        advice = self._advice
+    def is_admission_open(self, sequence: int) -> bool:
+        """Returns whether the cluster's advice lets the ordinary call `sequence` pass now. Any thread may call it."""
+        advice, unadmitted_count = self._advice, sequence - 1 - self.admitted_sequence
         # The next page renews or ends it. Until then, a stall in a burst must not admit all of that.
-        if advice is None or time.monotonic() >= advice[1] + (MAX_STALL_TIME_S if self.commands else 0):
+        if advice is None or time.monotonic() >= advice[1] + (MAX_STALL_TIME_S if unadmitted_count > 0 else 0):
             return True
         # The cluster does not see the commands that wait here, so an overload admits none behind those.
-        if len(self.commands) >= WINDOW_COMMAND_COUNT:
+        if unadmitted_count >= WINDOW_COMMAND_COUNT:
             return False
         return bool(time.time_ns() // 1000 % advice[0]["period_us"] < advice[0]["open_us"])
 

@@ -181,7 +181,9 @@ class Session:
         pending = _PendingReply(Future(), convert, is_internal=is_internal)
         try:
             # With `retains_replies`, the caller has recorded the call's number, which no other call may take.
-            if can_shed and not (self._retains_replies or self._end_error or self._pipeline.is_admission_open()):
+            if can_shed and not (
+                self._retains_replies or self._end_error or self._pipeline.is_admission_open(self._next_sequence)
+            ):
                 message = "overloaded (load_shedding): the client follows the cluster's advice; retry later"
                 raise KenvatError("rejected", "Overloaded", message, "load_shedding")
             try:

@@ -209,6 +209,28 @@ async def test_calls_outside_the_advised_window_are_refused_without_a_number(
     assert await driver.send_operation("get_next_sequence") == 2
 
 
+async def test_overload_admits_no_call_behind_a_full_window(name, counter_token, start_behind_http_proxy):
+    is_forwarding = asyncio.Event()
+
+    async def add_advice(exchange):
+        await is_forwarding.wait()
+        status, body = await exchange.forward()
+        window = {"open_us": 50_000, "period_us": 50_000, "lifetime_ms": 600_000}
+        return status, json.dumps(json.loads(body) | {"admission_window": window}).encode()
+
+    is_forwarding.set()
+    driver = await start_behind_http_proxy(name, add_advice)
+    await driver.send_operation("open", token=counter_token)
+    await driver.call_method("add", 1)
+    is_forwarding.clear()
+    calls = [driver.call_method("add", 1) for _ in range(1024)]
+    late_call = driver.call_method("add", 1)
+    assert await driver.send_operation("get_next_sequence") == 1026
+    assert (await get_error(late_call)).code == "Overloaded"
+    is_forwarding.set()
+    assert (await asyncio.gather(*calls))[-1] == 1025
+
+
 async def test_poll_is_repeated_after_a_413(name, counter_token, start_behind_http_proxy):
     poll_numbers = itertools.count()
     rule = refuse_matches(lambda exchange: b'"commands":[]' in exchange.body and next(poll_numbers) == 0, (413, b""))
