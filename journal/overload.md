@@ -244,6 +244,7 @@ So the collapse on one host has both suspected causes, and slow commits trigger 
 |---|---|
 | Packets name the account whose requests wait, so all workers compute the same window for it. | The wait as shared pressure lets one account's flood shed all others. A window from each worker's own queue differs between workers, and one busy shard would shed at 60 ms. |
 | A busy shard narrows its own sessions' window by a linear law without state. | The mean over workers hides such a shard, and its own refusals cost it a replicated event each. The advice uses the session's id as its account, so older clients follow it. |
+| That account's calls are shed from a mean wait of 240 ms on. | At 90 ms, a closed loop on a starved host had 1,007 swaps rejected in its first two seconds. |
 | That account's window is only advice. | Enforced at 300%, it refused the calls that were sent before the advice arrived. |
 | The prediction is at most eight times the queue's age. | The first samples predicted waits of 200 s when packets had taken a whole slice. |
 | No limit of 256 calls per slice, which the prototype had. | Not measured again. It would bound a busy shard by its thread's iterations. |

@@ -16,9 +16,11 @@ const MAX_SPACE_FRACTION: f64 = 0.9;
 /// The advice narrows from the first to the second of these fractions of [`MAX_BACKLOG_TIME`], or of the account's queue space.
 const ADVISED_FRACTIONS: [f64; 2] = [0.5, 0.85];
 /// While the cluster sheds an account's calls anyway, its waits count this many times, so that its backlog ends with the burst.
-const SHEDDING_WAIT_FACTOR: f64 = 5.0;
+const SHEDDING_WAIT_FACTOR: f64 = 3.0;
 /// Requests arrive in clumps, so their wait counts less than one in a channel.
-const PRESSURE_WAIT_DIVISOR: u32 = 3;
+const SHARED_WAIT_DIVISOR: u32 = 3;
+/// One account's wait delays no other, and is usual for a client that keeps many calls in flight.
+const OWN_WAIT_DIVISOR: u32 = 8;
 /// The queues of this many accounts cannot make a shard shed the calls of others.
 const MAX_FLOODING_ACCOUNT_COUNT: usize = 16;
 const RATE_AVERAGING_TIME: Duration = Duration::from_secs(1);
@@ -157,7 +159,8 @@ impl RequestBacklog {
 
     /// Omits `outage_wait`, which an outage explains.
     pub fn to_pressure(self, outage_wait: Duration) -> RequestPressure {
-        let wait = self.wait.saturating_sub(outage_wait) / PRESSURE_WAIT_DIVISOR;
+        let divisor = if self.account.is_some() { OWN_WAIT_DIVISOR } else { SHARED_WAIT_DIVISOR };
+        let wait = self.wait.saturating_sub(outage_wait) / divisor;
         match compute_pressure(self.request_count, wait.as_micros() as u64) {
             0 => RequestPressure::default(),
             pressure => RequestPressure { account: self.account, pressure },

@@ -150,6 +150,25 @@ fn failover_does_not_end_the_shedding_of_a_burst() {
     });
 }
 
+/// They wait for 200 ms at every shard.
+#[test]
+fn client_that_keeps_many_calls_in_flight_is_not_throttled() {
+    let Clients { mut harness, targets, light_targets, .. } = Clients::new();
+    let mut calls = [(); SHARD_COUNT].map(|()| std::collections::VecDeque::new());
+    for time_ms in 0..3_000 {
+        for (calls, &target) in calls.iter_mut().zip(&targets) {
+            assert!(!harness.is_throttled(target), "the client is throttled at {time_ms} ms");
+            while calls
+                .pop_front_if(|&mut call| harness.poll_reply::<Counts>(call).map(Result::unwrap).is_some())
+                .is_some()
+            {}
+            calls.resize_with(250 * CAPACITY, || harness.start_call(target, "get_counts", &NoArguments));
+        }
+        harness.start_call(light_targets[time_ms % light_targets.len()], "get_counts", &NoArguments);
+        harness.advance_time(Duration::from_millis(1));
+    }
+}
+
 #[test]
 fn short_backlog_of_one_shard_waits() {
     let mut clients = Clients::new();
