@@ -107,7 +107,6 @@ impl Operation<'_> {
                     EscrowMessage::DestinationChecked(id, is_revoked) => {
                         self.escrow.postponed.record_report(id, is_revoked.then(Default::default))
                     }
-                    EscrowMessage::Diverted(number, diversion) => self.record_diversion(number, diversion)?,
                     EscrowMessage::DestinationRevoked(id, time) => self.escrow.postponed.record_report(id, Some(time)),
                 }
             }

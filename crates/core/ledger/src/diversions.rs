@@ -2,15 +2,12 @@
 //!
 //! The shard of the payouts records that purse. It tells the offer's hold, which has the record deleted when the offer ends.
 
-use kenvat_protocol::settlement_feed::Diversion;
 use kenvat_protocol::state::{StateError, StateKey};
 use kenvat_protocol::tables::DIVERTED_OFFERS;
 use kenvat_protocol::versions::FORMAT_VERSION_5;
 
-use crate::escrow_messages::EscrowMessage;
-use crate::ids::{PurseKey, PurseObject, get_service_vat};
+use crate::ids::PurseKey;
 use crate::operation::Operation;
-use crate::payouts::SettlementId;
 use crate::receipts::Notice;
 use crate::settlement::{Credit, CreditPurpose, HoldId, Payout, ReceiptRoute};
 use crate::store::records::{put_record, read_record};
@@ -42,24 +39,6 @@ impl Operation<'_> {
         let Some(hold) = hold else { return Ok(()) };
         put_record(get_diversion_key(hold), &purse, self.host);
         self.send_notice(hold, credit.account, Notice::Diversion(self.shard()))
-    }
-
-    /// Tells the escrow of `settlement`, for its feed, that `credit` goes to `purse`.
-    #[cold]
-    pub fn report_diversion(&mut self, settlement: Option<SettlementId>, credit: &Credit, purse: PurseKey) {
-        let Some((escrow, number)) = settlement.filter(|_| self.host.get_format_version() >= FORMAT_VERSION_5) else {
-            return;
-        };
-        let Credit { destination, account, amount, purpose, .. } = credit;
-        let diversion = Diversion {
-            offer_key: if let CreditPurpose::Payout(payout) = purpose { Some(payout.offer_key) } else { None },
-            ledger: destination.vat.get_ledger_vat().0,
-            destination: PurseObject::parse(destination.vat, destination.object_id).map_or(0, |purse| purse.key.id),
-            count: amount.count(),
-            paid_purse: purse.id,
-        };
-        let sender = (get_service_vat(self.shard()), *account);
-        self.send_message(EscrowMessage::Diverted(number, diversion).to_message(sender, escrow, None));
     }
 
     pub fn delete_diversion(&mut self, hold: HoldId) {

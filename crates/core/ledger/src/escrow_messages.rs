@@ -4,7 +4,6 @@ use kenvat_interface::{OfferId, PurseId, Terms};
 use kenvat_protocol::abi::PEER_OBJECT;
 use kenvat_protocol::codec::write_value;
 use kenvat_protocol::message::{Message, MessageKind, MethodName, ObjectReference, ReplyTarget};
-use kenvat_protocol::settlement_feed::Diversion;
 use kenvat_protocol::{AccountId, ShardId, VatId};
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +22,6 @@ pub enum EscrowMessage {
     DestinationChecked(CheckId, bool),
     /// With the time of that revocation.
     DestinationRevoked(CheckId, CallTime),
-    /// With the number of the settlement. From format version 5 on.
-    Diverted(u64, Diversion),
 }
 
 /// An offer that has a hold.

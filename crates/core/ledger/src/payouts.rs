@@ -24,9 +24,8 @@ pub type SettlementId = (ShardId, u64);
 
 /// Where a credit goes.
 enum Payee {
+    /// The destination, or the new purse of an earlier fill.
     Named(PurseKey),
-    /// The new purse of an earlier fill.
-    EarlierPurse(PurseKey),
     /// The destination is unusable, and the amount is empty.
     Nobody,
     NewPurse(PurseKey),
@@ -185,15 +184,13 @@ impl Operation<'_> {
             self.report_orphaned_credit(escrow, &credit, "the shard has no purse of the ledger that can receive it");
             return Ok(());
         };
+        let Credit { account, amount, purpose, .. } = credit;
         let purse = match payee {
-            Payee::Named(purse) => Some(purse),
-            Payee::EarlierPurse(purse) | Payee::NewPurse(purse) | Payee::Withheld(purse) | Payee::Overflow(purse) => {
-                self.report_diversion(settlement, &credit, purse);
+            Payee::Named(purse) | Payee::NewPurse(purse) | Payee::Withheld(purse) | Payee::Overflow(purse) => {
                 Some(purse)
             }
             Payee::Nobody => None,
         };
-        let Credit { account, amount, purpose, .. } = credit;
         let mut details = Details { settlement, ..Details::default() };
         if let CreditPurpose::Payout(payout) = &purpose {
             (details.counterparty, details.offer_key) = (payout.payer, Some(payout.offer_key));
@@ -232,7 +229,7 @@ impl Operation<'_> {
                     PayoutResult::Overflow
                 }
             }
-            Payee::Named(_) | Payee::EarlierPurse(_) | Payee::Nobody => PayoutResult::Named,
+            Payee::Named(_) | Payee::Nobody => PayoutResult::Named,
             Payee::Overflow(_) => PayoutResult::Overflow,
         };
         offer.map_or(Ok(()), |offer| self.report_payout(offer, result))
@@ -257,7 +254,7 @@ impl Operation<'_> {
             return Ok(Some(Payee::Nobody));
         }
         if let Some(purse) = self.find_diversion(credit)? {
-            return Ok(Some(Payee::EarlierPurse(purse)));
+            return Ok(Some(Payee::Named(purse)));
         }
         let partition = object.map_or(0, |object| object.key.get_partition(settings.partition_count()));
         self.create_fallback_purse(

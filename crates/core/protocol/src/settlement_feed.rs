@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes};
 use kenvat_interface::{Amount, Group, SettledFee, SettledOffer, SettlementEntry};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{DecodeError, Reader, write_varint};
+use crate::codec::{DecodeError, Reader};
 
 /// A page ends with the record that reaches this size, or the query's `max_bytes`.
 pub const MAX_PAGE_BYTES: u32 = 256 << 10;
@@ -95,51 +95,6 @@ impl RecordDecoder {
         self.number = self.number.saturating_add(1);
         Ok(Some(entry))
     }
-}
-
-/// A payout or a fee that has gone to another purse than its destination.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Diversion {
-    /// Absent for a fee.
-    pub offer_key: Option<u64>,
-    pub ledger: u64,
-    pub destination: u64,
-    /// The units or items.
-    pub count: u64,
-    pub paid_purse: u64,
-}
-
-/// Returns `record` with the paid purse of `diversion` in place of its destination in the settlement `number`.
-pub fn apply_diversion(record: Bytes, number: u64, diversion: Diversion) -> Result<Bytes, DecodeError> {
-    let mut decoder = RecordDecoder::new(record.clone())?;
-    while decoder.number < number && decoder.read_entry()?.is_some() {}
-    let bytes = decoder.remaining.clone();
-    let Some(entry) = decoder.read_entry()?.filter(|entry| entry.number == number) else { return Ok(record) };
-    let offers =
-        entry.offers.iter().map(|offer| (Some(offer.offer_key), offer.payout_ledger, offer.destination, &offer.payout));
-    let fees = entry.fees.iter().map(|fee| (None, fee.ledger, fee.destination, &fee.amount));
-    let position = offers.chain(fees).position(|(offer_key, ledger, destination, amount)| {
-        diversion == Diversion { offer_key, ledger, destination, count: amount.count(), ..diversion }
-    });
-    let Some(index) = position else { return Ok(record) };
-
-    let reader = &mut Reader::new(&bytes);
-    // The time, the agent and its account.
-    reader.read_value::<[u64; 3]>()?;
-    let is_swap = reader.read_u8()? == SWAP_MARKER;
-    (0..index.min(entry.offers.len())).try_for_each(|_| decode_offer(is_swap, reader).map(drop))?;
-    if let Some(fee_index) = index.checked_sub(entry.offers.len()) {
-        reader.read_u8()?;
-        (0..fee_index).try_for_each(|_| decode_fee(reader).map(drop))?;
-        reader.read_value::<(u8, u64)>()?;
-    } else {
-        reader.read_value::<(u8, [u64; 4])>()?;
-    }
-    let mut output = record[..record.len() - reader.remaining().len()].to_vec();
-    reader.read_varint()?;
-    write_varint(&mut output, diversion.paid_purse);
-    output.extend_from_slice(reader.remaining());
-    Ok(output.into())
 }
 
 fn decode_entry(number: u64, time_us: u64, reader: &mut Reader<'_>) -> Result<SettlementEntry, DecodeError> {

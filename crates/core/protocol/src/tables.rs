@@ -95,8 +95,6 @@ define_tables! {
     SETTLEMENT_FEED = 105;
     /// `[0]`: the numbers and the size of [`SETTLEMENT_FEED`]. `[1, index]`: a call that waits for a settlement.
     SETTLEMENT_READERS = 106;
-    /// `[number]`: the payouts and fees of a settlement that have gone to other purses than their destinations.
-    SETTLEMENT_DIVERSIONS = 189;
     /// `[0, slot index]`: a message that awaits the check of an offer's destination.
     POSTPONED_ESCROW_MESSAGES = 119;
     /// `[group hash; 2, offer id]`: the number of items that an open offer of a group gives and wants.

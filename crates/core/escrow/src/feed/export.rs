@@ -6,7 +6,6 @@ use kenvat_protocol::settlement_feed::{FeedPage, FeedPosition, FeedQuery, FeedSt
 use kenvat_protocol::state::{StateError, StateReader};
 use kenvat_shard_state::read_id_epoch;
 
-use super::diversions::apply_diversions;
 use super::{RECORD_OVERHEAD_BYTES, SettlementFeed, get_record_key};
 
 impl SettlementFeed {
@@ -27,7 +26,6 @@ impl SettlementFeed {
             remaining_bytes = remaining_bytes.saturating_sub(RECORD_OVERHEAD_BYTES + record.len() as u64);
             if remaining_bytes > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        apply_diversions(&mut records, next_number, state)?;
         let (expired_count, end_number) = (self.count_deleted(number), self.committed_number.max(next_number));
         Ok(FeedPage { first_undone_number, expired_count, start, records, next_number, end_number })
     }

@@ -3,7 +3,6 @@
 //! A settlement only appends to a buffer, which its batch writes as one record, so no reader can delay it. Readers see committed
 //! records only. The oldest records are deleted when the feed exceeds its size. See `journal/settlement-feed.md`.
 
-mod diversions;
 mod entry;
 mod export;
 mod reading;
@@ -188,8 +187,7 @@ impl Operation<'_> {
         }
         let (summary, mut keys) = (&mut feed.summary, Vec::new());
         let target_bytes = limit_bytes - limit_bytes / DELETED_FRACTION_DIVISOR;
-        let first_number = summary.first_number;
-        let range = get_record_key(first_number)..=get_record_key(u64::MAX);
+        let range = get_record_key(summary.first_number)..=get_record_key(u64::MAX);
         scan_keys(self.host.get_committed_state(), range, DELETED_RECORD_COUNT, |key, value| {
             if summary.size_bytes > target_bytes {
                 summary.size_bytes -= RECORD_OVERHEAD_BYTES + value.len() as u64;
@@ -202,6 +200,6 @@ impl Operation<'_> {
         feed.is_summary_dirty |= !keys.is_empty();
         self.fuel_used += ARCHIVE_FUEL * keys.len() as u64;
         keys.into_iter().for_each(|key| self.host.delete_value(key));
-        self.delete_diversions(first_number..self.escrow.feed.summary.first_number)
+        Ok(())
     }
 }

@@ -2,7 +2,6 @@
 
 use std::ops::ControlFlow;
 
-use bytes::Bytes;
 use kenvat_interface::limits::MAX_PAGE_ENTRY_COUNT;
 use kenvat_interface::{SettlementPage, format_error};
 use kenvat_protocol::codec::{DecodeError, decode_value, encode_value};
@@ -12,7 +11,6 @@ use kenvat_protocol::state::{StateError, StateKey, StateReader};
 use kenvat_protocol::tables::SETTLEMENT_READERS;
 use kenvat_shard_state::keys::scan_keys;
 
-use super::diversions::apply_diversions;
 use super::get_record_key;
 use crate::arguments::decode_arguments;
 use crate::operation::{BYTE_FUEL, MethodResult, Operation, get_reply_target, require};
@@ -57,8 +55,8 @@ pub fn load_readers(state: &mut dyn StateReader) -> Result<Vec<WaitingReader>, S
 }
 
 /// Adds the entries of `record` from `page.next` on. Returns whether the page has room for more.
-fn extend_page(page: &mut SettlementPage, size_bytes: &mut usize, record: Bytes) -> Result<bool, DecodeError> {
-    let mut decoder = RecordDecoder::new(record)?;
+fn extend_page(page: &mut SettlementPage, size_bytes: &mut usize, record: &[u8]) -> Result<bool, DecodeError> {
+    let mut decoder = RecordDecoder::new(record.to_vec().into())?;
     let mut remaining_bytes = decoder.remaining_bytes();
     while let Some(entry) = decoder.read_entry()? {
         let entry_bytes = std::mem::replace(&mut remaining_bytes, decoder.remaining_bytes()) - remaining_bytes;
@@ -98,23 +96,15 @@ impl Operation<'_> {
         let feed = &self.escrow.feed;
         let next = cursor.max(feed.summary.first_number);
         let mut page = SettlementPage { entries: Vec::new(), next, missed_count: feed.count_deleted(cursor) };
-        let (mut records, mut record_bytes, mut end_number) = (Vec::new(), 0, next);
-        let state = self.host.get_committed_state();
-        state.scan_range(get_record_key(next)..=get_record_key(u64::MAX), &mut |key, record| {
-            // The first record can have entries before the cursor, and each starts with a number of up to 10 bytes.
-            record_bytes += if records.is_empty() { 0 } else { record.len().saturating_sub(10) };
-            end_number = key.parts[0] + 1;
-            records.push(Bytes::copy_from_slice(record));
-            let is_full = record_bytes >= PAGE_BYTES || records.len() >= MAX_PAGE_ENTRY_COUNT;
-            if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
-        apply_diversions(&mut records, end_number, state)?;
-        let mut size_bytes = 0;
-        for record in records {
-            if !extend_page(&mut page, &mut size_bytes, record)? {
-                break;
-            }
-        }
+        let (mut size_bytes, mut result) = (0, Ok(true));
+        self.host.get_committed_state().scan_range(
+            get_record_key(next)..=get_record_key(u64::MAX),
+            &mut |_, record| {
+                result = extend_page(&mut page, &mut size_bytes, record);
+                if matches!(result, Ok(true)) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            },
+        )?;
+        result?;
         self.fuel_used += size_bytes as u64 * BYTE_FUEL;
         self.send_result(call, &page);
         Ok(())

@@ -354,7 +354,6 @@ impl Cluster {
                     EscrowMessage::DestinationChecked(check, is_revoked) => {
                         _ = self.reports.insert(check, is_revoked.then(Default::default))
                     }
-                    EscrowMessage::Diverted(..) => {}
                     EscrowMessage::DestinationRevoked(check, time) => _ = self.reports.insert(check, Some(time)),
                 }
                 self.open_checked_offers();

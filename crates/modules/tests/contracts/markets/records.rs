@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kenvat_harness::HarnessOptions;
 use kenvat_interface::{
-    Amount, Data, EntryKind, Fee, Handle, HoldInfo, LedgerOptions, NoArguments, OfferInfo, OfferState, OfferView,
-    Outcome, OutcomeSearch, Placement, Receipt, Result, SettlementPage, Status, SubmittedOffer, Terms,
+    Amount, Data, EntryKind, Handle, HoldInfo, LedgerOptions, NoArguments, OfferInfo, OfferState, OfferView, Outcome,
+    OutcomeSearch, Placement, Receipt, Result, SettledOffer, Status, SubmittedOffer, Terms,
 };
 use kenvat_protocol::ShardId;
 use kenvat_protocol::tables::DIVERTED_OFFERS;
@@ -296,51 +296,21 @@ fn usage_has_the_fuel_of_steps_on_other_shards_and_after_verdicts() -> Result {
     Ok(())
 }
 
-#[test]
-fn feed_names_the_purses_that_diverted_payouts_and_fees_have_paid() -> Result {
-    for (shard_index, has_fees) in (0..3).flat_map(|index| [(index, false), (index, true)]) {
-        let mut market = Market::default();
-        let ledger = market.open_ledger(UNITS);
-        let purses = [(); 4].map(|()| open_spread_purse(&mut market, ledger, 0, shard_index));
-        let ids = purses.map(|purse| market.query::<u64>(purse, "get_id"));
-        let offers = [0, 1].map(|index| market.open_offer(ledger.treasury, purses[index], create_terms(5, 1)));
-        [1, 3].into_iter().for_each(|index| market.query::<()>(purses[index], "close"));
-        if has_fees {
-            let fees = [2, 3].map(|index| Fee { destination: purses[index], amount: 1.into() });
-            settle_fills(
-                &mut market,
-                offers[0].escrow,
-                &offers.each_ref().map(|offer| create_fill(offer, 4, 5)),
-                &fees,
-            )?;
-        } else {
-            market.call::<()>(offers[0].escrow, "swap", &(offers[0].view.id, offers[1].view.id))?;
-        }
-        let paid_purse = market.wait_for_receipt(offers[1].made)?.purse.unwrap();
-        let paid_id: u64 = market.query(paid_purse, "get_id");
-        let entry = read_settlements(&mut market).remove(0);
-        assert_eq!(Vec::from_iter(entry.offers.iter().map(|offer| offer.destination)), [ids[0], paid_id]);
-        let fee_ids = Vec::from_iter(entry.fees.iter().map(|fee| fee.destination));
-        assert!(!has_fees || fee_ids[0] == ids[2] && ![ids[3], paid_id].contains(&fee_ids[1]), "{fee_ids:?}");
-    }
-    Ok(())
-}
-
 /// See `journal/bugs/feed-names-unpaid-purse.md`.
 #[test]
 #[should_panic(expected = "the entry looks as if the closed purse was paid")]
-fn known_issue_feed_names_no_closed_purse_before_its_shard_has_reported() {
+fn known_issue_feed_marks_a_diverted_payout() {
     let mut market = Market::default();
-    let (ledger, shard) = (market.open_ledger(UNITS), market.get_vat_id(market.home).shard().0);
-    let destinations = [(); 2].map(|()| open_spread_purse(&mut market, ledger, 0, shard.into()));
+    let ledger = market.open_ledger(UNITS);
+    let destinations = [(); 2].map(|()| market.open_purse(ledger, 0));
     let closed_id: u64 = market.query(destinations[0], "get_id");
     let offers = destinations.map(|purse| market.open_offer(ledger.treasury, purse, create_terms(1, 1)));
-    let inspection = market.get_escrow_inspection(market.home);
     market.query::<()>(destinations[0], "close");
-    let reader = market.start_call(inspection, "read_settlements", &(1, 60_000));
     market.call::<()>(offers[0].escrow, "swap", &(offers[0].view.id, offers[1].view.id)).unwrap();
-    let page: SettlementPage = market.wait_for_reply(reader).unwrap();
-    assert!(page.entries[0].offers[0].destination != closed_id, "the entry looks as if the closed purse was paid");
+    assert!(market.wait_for_receipt(offers[0].made).unwrap().purse.is_some());
+    let [diverted, ordinary] = read_settlements(&mut market).remove(0).offers.try_into().unwrap();
+    let is_marked = diverted != SettledOffer { offer_key: diverted.offer_key, destination: closed_id, ..ordinary };
+    assert!(is_marked, "the entry looks as if the closed purse was paid");
 }
 
 #[test]
