@@ -246,6 +246,7 @@ So the collapse on one host has both suspected causes, and slow commits trigger 
 | A busy shard narrows its own sessions' window by a linear law without state. | The mean over workers hides such a shard, and its own refusals cost it a replicated event each. The advice uses the session's id as its account, so older clients follow it. |
 | That account's calls are shed from a mean wait of 240 ms on. | At 90 ms, a closed loop on a starved host had 1,007 swaps rejected in its first two seconds. |
 | That account's window is only advice. | Enforced at 300%, it refused the calls that were sent before the advice arrived. |
+| A report of queued requests lasts for a second. | When the timeout of a probe cleared it, a pause of all commits opened the window in the middle of a burst. |
 | The prediction is at most eight times the queue's age. | The first samples predicted waits of 200 s when packets had taken a whole slice. |
 | No limit of 256 calls per slice, which the prototype had. | Not measured again. It would bound a busy shard by its thread's iterations. |
 | A doubled rate of commands rules out an outage. | Requiring that no input waited was not enough: the slices took all requests, 15 of 36 shards started a recovery, and 370,000 messages collected in outboxes. With the rate, none did, and the outboxes peaked at 170,000. |

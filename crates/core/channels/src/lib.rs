@@ -295,8 +295,8 @@ impl Channels {
     }
 
     /// Returns what `peer` has last reported of its clients' requests.
-    pub fn get_request_pressure(&self, peer: ShardId) -> RequestPressure {
-        self.find_sender(peer).map(|sender| sender.request_pressure).unwrap_or_default()
+    pub fn get_request_pressure(&self, peer: ShardId, now: Timestamp) -> RequestPressure {
+        self.find_sender(peer).map(|sender| sender.get_request_pressure(now)).unwrap_or_default()
     }
 
     /// Saves `message` with the open batch, and transmits it once that has committed. Returns its sequence number.

@@ -23,6 +23,8 @@ const RECOVERY_SEGMENT_MESSAGE_COUNT: u64 = 64;
 /// A backlog is attributed to an outage for this long after the last sign of it, while the messages that it has delayed
 /// pass through other shards.
 pub const RECOVERY_PERIOD: Duration = Duration::from_millis(1_500);
+/// It spans the probes of a receiver that cannot commit, whose clients' burst goes on meanwhile.
+const REQUEST_PRESSURE_LIFETIME: Duration = Duration::from_secs(1);
 const GRANT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +62,8 @@ pub struct Sender {
     probe_deadline: Timestamp,
     /// What the receiver last reported of its queued input.
     input_pressure: Pressure,
-    /// The receiver has omitted what an outage explains, so a recovery does not hide it.
-    pub request_pressure: RequestPressure,
+    /// With its expiry. The receiver has omitted what an outage explains, so a recovery does not hide it.
+    request_pressure: (RequestPressure, Timestamp),
     round_trip_sample: Option<RoundTripSample>,
     last_round_trip: Duration,
     /// The receiver has acknowledged nothing since the last timeout.
@@ -158,6 +160,11 @@ impl Sender {
         self.input_pressure.max(credit_pressure.min(max_pressure.into()) as Pressure)
     }
 
+    pub fn get_request_pressure(&self, now: Timestamp) -> RequestPressure {
+        let (pressure, expiry) = self.request_pressure;
+        if now < expiry { pressure } else { RequestPressure::default() }
+    }
+
     fn restart_probe_timer(&mut self, now: Timestamp) {
         self.probe_deadline = now + PROBE_TIMEOUT;
     }
@@ -184,7 +191,7 @@ impl Sender {
             self.due_probe = Some(ProbeCause::Timeout);
             self.has_timed_out = true;
             self.probe_deadline = now + PROBE_INTERVAL;
-            (self.input_pressure, self.request_pressure) = Default::default();
+            self.input_pressure = 0;
         }
     }
 
@@ -215,7 +222,8 @@ impl Sender {
                 self.last_round_trip = now - sample.sent_at;
             }
         }
-        (self.input_pressure, self.request_pressure) = (header.input_state.pressure, header.input_state.requests);
+        self.input_pressure = header.input_state.pressure;
+        self.request_pressure = (header.input_state.requests, now + REQUEST_PRESSURE_LIFETIME);
         if header.input_state.is_recovering {
             self.start_recovery(now);
         }

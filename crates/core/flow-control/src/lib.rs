@@ -218,7 +218,7 @@ impl FlowControl {
             };
             let (mut pressures, mut request_pressures) = (Vec::new(), Vec::new());
             for (peer, pressure) in channels.list_pressures(now) {
-                let requests = channels.get_request_pressure(peer);
+                let requests = channels.get_request_pressure(peer, now);
                 let window_pressure = shared_pressures.get(&peer).copied().unwrap_or(0);
                 let request_pressure = if requests.account.is_none() { requests.pressure } else { 0 };
                 pressures.push(pressure.max(window_pressure).max(request_pressure));
