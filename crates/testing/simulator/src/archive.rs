@@ -14,6 +14,7 @@ use kenvat_backup::{BackupStore, Progress};
 use kenvat_protocol::Timestamp;
 use kenvat_protocol::archive::ShardLogs;
 use kenvat_protocol::problem::ProblemKind;
+use kenvat_storage::DiskSpace;
 use rand::Rng;
 
 use crate::cluster::Cluster;
@@ -111,7 +112,13 @@ impl<'a> SimulatedArchive<'a> {
         Ok(())
     }
 
+    /// In half of the runs, the disks are also too full for a log to exceed its size, so that the load can cause gaps.
     pub async fn inject_outages(&self) {
+        if self.simulation.random().random() {
+            let (cluster, space) =
+                (self.simulation.cluster.borrow(), DiskSpace { available_bytes: 1 << 50, total_bytes: 1 << 53 });
+            cluster.nodes.iter().flat_map(|node| &node.disks).for_each(|disk| disk.set_reported_space(space));
+        }
         while self.simulation.is_load_running() {
             self.simulation.sleep_randomly(500_000..8_000_000).await;
             self.store.simulate_outage(self.simulation.is_load_running());
