@@ -137,6 +137,7 @@ impl Operation<'_> {
             self.expire_offer(account, stored, uses_credit);
         }
         Ok(archived_offers.len() == QUANTUM_OFFER_COUNT
+            || archived_offers.last().is_some_and(StoredOffer::has_many_items)
             || !self.escrow.expiries.insert_account(account).resident_ids.is_empty())
     }
 }

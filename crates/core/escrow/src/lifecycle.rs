@@ -4,6 +4,7 @@ use kenvat_interface::limits::MAX_ITEM_COUNT;
 use kenvat_interface::{Amount, CloseReason, Decoder, Encode, Error, Group, Handle, OfferId, Terms};
 use kenvat_ledger::destination_check::AwaitedCheck;
 use kenvat_ledger::escrow_messages::FundedOffer;
+use kenvat_ledger::ids::get_service_vat;
 use kenvat_ledger::offer_extension::OfferExtension;
 use kenvat_ledger::settlement::{HoldId, build_refund, build_remainder_refund, create_opening_notice};
 use kenvat_protocol::abi::{PEER_OBJECT, ROOT_OBJECT};
@@ -11,7 +12,7 @@ use kenvat_protocol::message::{Message, MessageKind, ObjectReference, Reference,
 use kenvat_protocol::state::StateError;
 use kenvat_protocol::{AccountId, Role};
 use kenvat_shard_state::outgoing::{Call, NEXT_REFERENCE};
-use kenvat_shard_state::{GROUP_OFFER_METHOD, OFFER_METHOD, get_user_share, truncate_reason};
+use kenvat_shard_state::{Flow, GROUP_OFFER_METHOD, OFFER_METHOD, get_user_share, truncate_reason};
 
 use crate::arguments::{decode_arguments, resolve_object};
 use crate::offer::{HoldKey, Offer, Origin, ShardTimes, create_hold_id};
@@ -257,6 +258,11 @@ impl Operation<'_> {
     pub fn refund_offer(&mut self, stored: &StoredOffer, reason: &str) {
         self.remove_offer(stored);
         self.send_refund(&stored.offer, reason);
+        if let items @ [_, _, ..] = stored.offer.give.items() {
+            let hold = create_hold_id(stored.offer.hold_vat, stored.offer.hold, stored.offer.id);
+            let target = get_service_vat(hold.key.purse.shard());
+            self.host.get_admission().charge_items(Flow { target, account: stored.offer.account }, items);
+        }
     }
 
     /// Refunds an offer that its agent has not decided, and tells the agent.

@@ -1,6 +1,6 @@
 //! One run of the service: dispatches a message, follows its consequences on this shard, and counts the work.
 
-use kenvat_interface::{Encode, Error, Handle};
+use kenvat_interface::{Amount, Encode, Error, Handle};
 use kenvat_protocol::defect::{Defect, is_injected};
 use kenvat_protocol::message::{Expiry, Message, MessageKind, ObjectReference, Payload, Reference, ReplyTarget};
 use kenvat_protocol::state::StateError;
@@ -218,18 +218,12 @@ impl<'a> Operation<'a> {
         if shard == self.shard() {
             return self.service.local_messages.push_back((account, message));
         }
-        let items = match &message {
-            PeerMessage::Credit(_, call, _) => call.get_debit_amount().map_or(&[][..], |amount| amount.items()),
-            _ => &[],
-        };
-        let gap_count = items.windows(2).filter(|pair| pair[0].abs_diff(pair[1]) > 1).count();
         let envelope = Envelope { cut_number: self.service.cut_number(), message };
         self.send_message(envelope.to_message(get_service_vat(self.shard()), account, shard));
-        if gap_count > 0 {
-            // Credits run on delivery, ahead of other accounts' messages, and their time grows with the gaps. With the square, a few
-            // gaps take nothing of a window, and the most that an amount can have fill the largest one.
-            let flow = Flow { target: get_service_vat(shard), account };
-            self.host.get_admission().charge_window(flow, (gap_count as u64 + 1).pow(2));
+        if let PeerMessage::Credit(_, call, _) = &envelope.message
+            && let Some(Amount::Items(items)) = call.get_debit_amount()
+        {
+            self.host.get_admission().charge_items(Flow { target: get_service_vat(shard), account }, items);
         }
     }
 

@@ -54,6 +54,18 @@ pub trait Admission {
         true
     }
 
+    /// Makes the message of `flow` that has just been sent take more of its window, because it adds `items` to a purse.
+    ///
+    /// That runs on delivery, ahead of other accounts' messages, and its time grows with the ranges of `items`. With their square, a
+    /// few take nothing of a window, and the most that an amount can have fill the largest one.
+    #[inline]
+    fn charge_items(&mut self, flow: Flow, items: &[u64]) {
+        let gap_count = items.windows(2).filter(|pair| pair[0].abs_diff(pair[1]) > 1).count();
+        if gap_count > 0 {
+            self.charge_window(flow, (gap_count as u64 + 1).pow(2));
+        }
+    }
+
     /// Returns a flow of `account` to vats with `role` that [exceeds its window](Self::exceeds_window).
     fn find_flow_exceeding_window(&self, _account: AccountId, _role: Role) -> Option<Flow> {
         None

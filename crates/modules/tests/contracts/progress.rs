@@ -12,7 +12,7 @@ use kenvat_protocol::Timestamp;
 use kenvat_protocol::defect::{Defect, inject_defect};
 use kenvat_protocol::session::Command;
 
-use crate::market::{ITEMS, Market, UNITS};
+use crate::market::{ITEMS, Market, UNITS, create_terms};
 use crate::policy::answer_request;
 
 const CALL_COUNT: usize = 500;
@@ -142,6 +142,27 @@ fn credits_of_many_scattered_items_enter_their_channel_one_at_a_time() -> Result
         calls.is_empty() && end_times_ms.windows(2).all(|times_ms| times_ms[1] - times_ms[0] > 30),
         "{end_times_ms:?}"
     );
+    Ok(())
+}
+
+#[test]
+fn refunds_of_many_scattered_items_enter_their_channel_one_at_a_time() -> Result {
+    let mut market = Market::new(HarnessOptions { shard_count: 6, ..HarnessOptions::default() });
+    let (ledger, agent) = (market.open_ledger(ITEMS), market.spawn_fixture().root);
+    let placement = Placement::<Handle>::Spread(market.get_vat_id(agent).shard().0.into());
+    let purse = market.call::<Handle>(ledger.treasury, "withdraw", &(Amount::from_items([]), placement))?;
+    let (deadline_us, mut offers) = (market.get_time_us() + 10_000_000, Vec::new());
+    for index in 0..12 {
+        let amount = Amount::from_items((0..4_096).map(|item| 2 * (4_096 * index + item)));
+        market.transfer(ledger.treasury, purse, amount.clone())?;
+        let terms = create_terms(amount, Amount::from_items([1])).with_deadline_us(deadline_us);
+        offers.push(market.make_offer(purse, agent, purse, terms));
+    }
+    market.cluster().set_timing(Timing::FLEET);
+    offers.into_iter().try_for_each(|offer| market.wait_for_receipt(offer).map(drop))?;
+    // A round trip between two shards takes 34 ms.
+    let duration_ms = (market.get_time_us() - deadline_us) / 1_000;
+    assert!(duration_ms > 11 * 30, "12 refunds took {duration_ms} ms");
     Ok(())
 }
 

@@ -175,13 +175,14 @@ impl Archive {
         self.wakeups.first().map(|wakeup| wakeup.0)
     }
 
-    /// Returns an account for which the caller must repeat [`Self::read_due_offers`] until that returns fewer than its limit.
+    /// Returns an account for which the caller must repeat [`Self::read_due_offers`] until that has reached the last due offer.
     pub fn pop_due_account(&mut self, time_us: u64) -> Option<AccountId> {
         self.next_deadline_us().filter(|&deadline_us| deadline_us <= time_us)?;
         self.wakeups.pop_first().map(|wakeup| wakeup.1)
     }
 
-    /// Returns the first `limit` offers of `account` whose deadline has passed. The caller must remove all of them.
+    /// Returns the first `limit` offers of `account` whose deadline has passed, and none after one with
+    /// [many items](StoredOffer::has_many_items). The caller must remove all of them.
     pub fn read_due_offers(
         &mut self,
         account: AccountId,
@@ -197,6 +198,7 @@ impl Archive {
             let range =
                 get_deadline_key(account, summary.first_position)..=get_deadline_key(account, (end_us, OfferId::MAX));
             offers = decode_entries(&host.scan_values(range, limit + 1)?)?;
+            let limit = offers.iter().position(StoredOffer::has_many_items).map_or(limit, |index| limit.min(index + 1));
             let due_count = offers.partition_point(|stored| stored.offer.deadline_us <= time_us).min(limit);
             self.wakeups.remove(&(summary.first_position.0, account));
             summary.first_position =

@@ -26,6 +26,7 @@ use crate::offer::{Offer, get_weight};
 
 /// A larger record is never resident, which bounds the memory of a slot.
 const MAX_RESIDENT_RECORD_BYTES: usize = 512;
+const MAX_FEW_ITEM_COUNT: usize = 128;
 
 /// An offer that is in the store.
 pub struct StoredOffer {
@@ -38,6 +39,11 @@ pub struct StoredOffer {
 impl StoredOffer {
     fn decode(record: &[u8], slot_index: Option<u32>) -> Result<Self, StateError> {
         Ok(Self { offer: Offer::decode(record)?, record_bytes: record.len(), slot_index })
+    }
+
+    /// Returns whether its refund can fill a flow's window by itself.
+    pub fn has_many_items(&self) -> bool {
+        self.offer.give.items().len() > MAX_FEW_ITEM_COUNT
     }
 
     pub fn is_archived(&self) -> bool {
