@@ -38,3 +38,16 @@ Kernel threads take 62% of a saturated node's time, so the fixes' code explains 
 profile: it [once gained 1.2 times](profile-guided-build.md#a-committed-profile), and the fixes changed the functions into which most of a delivery is inlined. Changes outside the kernel were not counted.
 
 The guess that `count_ledger_step` mattered was wrong: a plain swap sends no message between two ledger services.
+
+## Later fixes
+
+The same program timed the kernels, twice each, without a profile.
+
+| Kernel | Instructions per swap | Time, against 0.4.0 |
+|---|---|---|
+| 10f133e6, with a part of [the changes](swap-instructions.md#changes) | 218,200 | +3% |
+| With six of them | 211,100 | +2% |
+| f9cce2e6: with all, and with the later fixes | 213,100 | +6% |
+
+The largest new item in the last profile is `CallOrigins` (`vats/src/execution/random_draws.rs`). A trader that another account calls allocates a box and a hash table for each offer, reads both out of the cache
+for the receipt, and frees them. That takes about 2% of the kernel's time. Keeping the first entry in the `Instance` should remove most of it; that was not built. The rebuilt contracts take about 1% more.

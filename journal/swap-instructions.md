@@ -50,8 +50,11 @@ The largest functions are `memcpy`, with 9% in 609 calls, and the varints, with 
 | Varints of nine or ten bytes, such as the ids of purses, take no loop | -1,700 |
 | A purse's last chunk of items is found by hashing | -400, and 4 misses |
 | A vat's slots next to its free one are prefetched | +300. Their misses had 0.6% of the time; the gain was not resolved. |
-| A turn reads its quotas without copying them | 16 fewer copies of all quotas |
+| A turn reads its quotas without copying them | -500 |
 | A short reply's payload waits in the output gate, and not in an allocation that another thread frees | That allocation had 0.3% of a node's samples. |
+
+The first six rows took a swap from 221,700 instructions to 211,100, together with 1,000 that the accounts' index of overrides saved. Later fixes added 2,500, so f9cce2e6 has 213,100, against 211,700 in 0.4.0.
+**Time followed less:** the second and third rows gained 1% to 2%, and f9cce2e6 takes 6% longer than 0.4.0. [The cost of the fixes](cost-of-fixes.md#later-fixes) has the likely reason.
 
 ## What failed
 
