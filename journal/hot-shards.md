@@ -29,6 +29,10 @@ A slice takes 2,048 messages, and archived offers cost more than the escrow's fu
 they then exceeded their account's quota and were refused, and both offers stayed open until their deadline. The messages of ledger services now have half the fuel of the decisions, and beyond it wait in their channels.
 In the model, with all offers archived, the backlog of 2 s left 15,000 messages in inboxes and 18,000 open offers before, and none and 4,300 now. The model was too short to reach the refusals.
 
+On three real nodes of 0.4.0, `bench replay` opened 374,000 offers to one agent, beside 2,000 swaps/s, and then sent their other sides. The host was overloaded by other work, so only the outcomes count. With those sides
+at 31,000 per second, the escrow settled about 10,000 swaps/s, and 123,000 swaps were rejected. At 8,300 per second, and with most of the host's time stolen, 24,000 were. Neither run had an unfinished swap or a violation, and both settled
+their 2,000 swaps/s again within seconds of the backlog's end. They had no outage, and the inboxes were not sampled.
+
 ## Bursts
 
 On ten shared cores, a ninefold burst (`--local-nodes 3 --scale 0.03 --rate 25000 --burst-rate 220000`) settled 18,000 swaps/s, less than before it. `request_wait` made 1.27 million refusals, which continued

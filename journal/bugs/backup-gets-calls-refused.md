@@ -13,3 +13,6 @@ were of three accounts, and the longest queues were at the popular ledger. The w
 **Fix.** A flow is not refused while its receiver's grants still grow, and an account within its reservation gets whatever window it needs.
 
 **Test.** `lasting_slow_commits_get_no_call_refused`. It has the slow commits, and no backup.
+
+**Not confirmed.** One later run with a backup, on three nodes of an overloaded host at 20,000 swaps/s, rejected 263 swaps. The p99 by second was 0.4 to 1 s before the backup, and up to 2.2 s during its 31 s. Other work shared the cores and the
+disk, so that shows neither the fix nor its failure. A usage report of 20,000 rows took 2 s in the same run, with a p99 of at most 0.9 s.
