@@ -75,7 +75,34 @@ Replicas with equal load reach their eighth table at the same time, and a set-up
 | A multiple of what flushes write, which grows with the number of tables | Chosen. Merges must write about that much anyway. The credit accrues with each applied batch, so steps of 256 KiB follow the commits evenly. |
 | Truncated segments are kept for 60 s, so that a lower rate neither removes nor later zeroes any | Built and dropped. It ended the removals, but both runs with it had longer periods of slow syncs than those without. |
 
-At `--scale 0.35 --rate 66500` on a quiet 32-core virtual machine, merges wrote 0 to 200 MB in each of the 22 s after the warm-up without pacing, and 20 to 110 MB with it (one run each, the second with the kept segments).
+On a quiet 32-core virtual machine, without link-time or profile-guided optimization, a preloaded library made a tmpfs one first-in, first-out disk of 600 MB/s. One run each of `--local-nodes 6 --scale 0.25 --rate 66500`, for the 20 s after a warm-up of 3 s:
+
+| Merges | They write, MB in each second | p99, ms | Of the best and the worst second | Tables at the end |
+|---|---|---|---|---|
+| At full speed | 0 to 280 | 79 | 47; 107 | 499 |
+| Paced | 60 to 140 | 60 | 52; 70 | 686 |
+
+The second run also had the short log of the next section, on which the emulated disk spends nothing. `--scale 1` was not run. Flushes are not paced: they wrote 20 to 60 MB in every second, since the largest memtable goes first.
+
+## The size of the log
+
+Saturated runs lost up to half of their rate for seconds at a time, first about 9 s after their start. The guess was that all replicas merge at once. But the disk's throughput fell from 1,100 to 500 MB/s also while no merge ran and no
+file was removed, and the fastest seconds had the most merges. The first fall came when the logs had reached their 10 s, 7 GB in all, and began to overwrite their oldest segments. So this virtual disk is slow to overwrite so large a
+set of blocks, probably because of its host's cache. That could not be observed from inside.
+
+Those 10 s spare a restarted peer a snapshot, but it needs only the entries since it failed, and the others notice that within a second. While no peer lags, a worker therefore keeps 2 s, or twice its memtables' limit if that is more.
+A smaller log would force earlier flushes. A follower cannot see how far another has caught up, so it keeps the long log for 10 s after a peer's return.
+
+`--local-nodes 6 --scale 0.1`, saturated for 30 to 32 s, one run each, on two such machines:
+
+| Machine | Log | Merges | Thousand swaps in each second after the first | p99, ms | Removed, MB in each second |
+|---|---|---|---|---|---|
+| 1 | 10 s | At full speed | 120 to 218 | 210 | 0 to 930 |
+| 1 | 10 s, and truncated files are kept | Paced | 115 to 217 | 222 | 0 to 250 |
+| 2 | 10 s | Paced | 116 to 205 | 221 | 0 to 550 |
+| 2 | **Short** | Paced | **185 to 203** | **152** | 0 to 40 |
+
+The CPU time per swap is the same. The price is a snapshot if a follower is more than 2 s behind although it answers and has been sent every committed entry, and then loses what it has not synced.
 
 ## Wrong guesses
 

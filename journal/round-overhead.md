@@ -72,6 +72,31 @@ In the first session, with rounds of 4.5 ms, 132 µs for the three kinds of thre
 
 `memmove` has 7% of the samples. Frames and the log cause a fifth of that, and no caller more than 1%, so removing one copy was not tried.
 
+## Fewer wake-ups and longer rounds, again
+
+A later attempt aimed at 1.35 times the swaps per CPU-second of 0.4.0 at an equal p99. The builds had neither link-time nor profile-guided optimization, and took 98 µs per swap when saturated. Switches changed every 2 s. A cell has six seconds, and
+each of the two figures is from a run of its own on one quiet machine.
+
+| Variant | All threads, µs | Worker, µs | Its wake-ups per swap | p99 of the median second, ms |
+|---|---|---|---|---|
+| Unchanged; rounds of about 4.6 ms | 153, 146 | 37.1, 35.4 | 0.26 | 36, 33 |
+| Only the log wakes a worker that syncs | 151, 145 | 32.6, 31.5 | 0.21 | 41, 39 |
+| A worker sleeps until the next round once it has committed, and has synced as many entries as in the last | 154, 150 | 37.1, 36.4 | 0.25 | 36, 34 |
+| Both | 148, 149 | 32.3, 32.5 | 0.21 | 38, 38 |
+| Both, with rounds of 5 ms and the sync after 2.5 ms | 146, 137 | 31.1, 29.4 | 0.19 | 41, 37 |
+
+On another machine, with a sleep that did not count the entries (one run, four seconds each):
+
+| Variant | All threads | Kernel; worker; log | p99, ms |
+|---|---|---|---|
+| Unchanged | 141 | 93; 33; 8 | 47 |
+| Both rules, rounds of 6 ms | 134 | 93; 27; 7 | 44 |
+| That, on two kernel threads instead of four | 127 | 88; 26; 7 | 49 |
+| That, with rounds of 8 ms | 123 | 87; 24; 5 | 59 |
+
+**None is kept.** The rules save the worker 3% of a swap's time, which the total does not show, and cost 4 ms of the p99. Even rounds of twice the length gain only 1.15 times, so no schedule reaches 1.35. Of the worker's time, sending takes 17%, receiving 9%,
+waking other threads 7% and copies 12%, from more than ten callers. No single change there is worth 2 µs.
+
 ## The idle cluster
 
 p50 at 50 swaps/s, from eight seconds each. It is 2.35 ms on a tmpfs, so the shared disk takes a third.

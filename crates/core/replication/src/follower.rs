@@ -176,6 +176,11 @@ impl Follower {
         self.last_acknowledgment_delay.max(current_delay.min(CATCH_UP_TIMEOUT))
     }
 
+    /// Returns whether the follower has been sent every committed entry, and answers.
+    pub fn is_current(&self, progress: &Progress, log: &ReplicaLog) -> bool {
+        is_streaming(progress, log) && self.unanswered_duration < LAGGING_TIMEOUT
+    }
+
     pub fn is_catch_up_overdue(&self, progress: &Progress, log: &ReplicaLog) -> bool {
         // A follower with a stalled disk is streaming until its window is full, although it acknowledges nothing.
         self.out_of_sync_duration >= CATCH_UP_TIMEOUT && !is_streaming(progress, log)

@@ -103,6 +103,10 @@ impl Peers {
         if self.is_reachable(id) { self.get_peer(id).reachable_duration } else { Duration::ZERO }
     }
 
+    pub fn are_all_reachable_for(&self, duration: Duration) -> bool {
+        self.peers.keys().all(|&id| self.is_reachable(id) && self.get_reachable_duration(id) >= duration)
+    }
+
     pub fn count_unreachable(&self) -> usize {
         self.peers.keys().filter(|&&id| !self.is_reachable(id)).count()
     }

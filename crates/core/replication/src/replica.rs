@@ -342,6 +342,15 @@ impl Replica {
             })
     }
 
+    /// Returns whether this replica takes part in its group, and no follower of it is behind.
+    pub fn has_current_followers(&self) -> bool {
+        self.participant().is_some_and(|Participant { leader, consensus, .. }| {
+            leader
+                .as_ref()
+                .map_or(consensus.leader().is_some(), |leader| leader.has_current_followers(consensus, &self.log))
+        })
+    }
+
     pub fn is_rejoining(&self) -> bool {
         self.participant().is_none()
     }

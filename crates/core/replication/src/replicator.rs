@@ -386,6 +386,13 @@ impl Replicator {
         !self.replicas.is_empty() && self.replicas.values().all(|replica| replica.has_sources(&self.worker))
     }
 
+    /// Returns whether no peer is known to need older entries. Only leaders know, so one that has been unreachable within
+    /// `catch_up_time` may need them.
+    pub fn are_peers_current(&self, catch_up_time: Duration) -> bool {
+        self.worker.peers.are_all_reachable_for(catch_up_time)
+            && self.replicas.values().all(Replica::has_current_followers)
+    }
+
     /// Hands over all leaderships.
     pub fn begin_shutdown(&mut self) {
         (self.is_shutting_down, self.worker.is_stopping) = (true, true);

@@ -461,6 +461,7 @@ impl Worker {
         self.corrected_senders.clear();
         self.request_clock_readings();
         self.retry_held_requests();
+        self.storage.set_peers_current(self.replicator.are_peers_current(self.options.storage.log_retention));
         self.storage.handle_tick(now);
         self.handle_kernel_tick();
         self.check_disk_space();

@@ -18,7 +18,7 @@ use kenvat_sandbox::{Engine, EngineOptions};
 use kenvat_storage::{DiskSpace, SimulatedFileSystem};
 
 use crate::frame::Authority;
-use crate::{FrameSink, KernelJob, Worker, WorkerConfig};
+use crate::{FrameSink, KernelJob, Worker, WorkerConfig, WorkerOptions};
 
 const SHARD: ShardId = ShardId(1);
 /// The first record of the channel journal, which a kernel decodes when it opens.
@@ -56,7 +56,11 @@ struct Cluster {
 impl Cluster {
     /// Starts three workers, of which the first leads `SHARD`.
     fn start_workers() -> Self {
-        let mut cluster = Self::create_workers();
+        Self::start_with_options(&WorkerOptions::default())
+    }
+
+    fn start_with_options(options: &WorkerOptions) -> Self {
+        let mut cluster = Self::create_with_options(options);
         cluster.run_for_ms(5_000);
         assert!(cluster.workers[0].led_shards.contains_key(&SHARD));
         cluster
@@ -64,6 +68,10 @@ impl Cluster {
 
     /// Creates three workers with empty disks, whose groups have not formed.
     fn create_workers() -> Self {
+        Self::create_with_options(&WorkerOptions::default())
+    }
+
+    fn create_with_options(options: &WorkerOptions) -> Self {
         let nodes = Vec::from_iter((1..=3).map(|id| {
             NodeRecord::new(
                 NodeId(id),
@@ -81,7 +89,7 @@ impl Cluster {
         let (engine, clock) = (Engine::new(EngineOptions::default()), Clock { now: Timestamp::ZERO, unix_time_us: 0 });
         let disks = [0; 3].map(SimulatedFileSystem::new);
         let workers = ids.into_iter().zip(disks.clone()).map(|(id, disk)| {
-            let (settings, join_token_hashes, options) = Default::default();
+            let (settings, join_token_hashes) = Default::default();
             let config = WorkerConfig {
                 id,
                 settings,
@@ -89,7 +97,7 @@ impl Cluster {
                 initial_map: map.clone(),
                 seed: [id.node().0 as u8; 32],
                 incarnation: id.0.into(),
-                options,
+                options: options.clone(),
             };
             Worker::new(config, Arc::new(disk), engine.clone(), clock).unwrap()
         });
@@ -426,7 +434,10 @@ fn follower_with_a_nearly_full_disk_frees_deleted_values() {
 
 #[test]
 fn log_takes_at_most_an_eighth_of_a_small_disk() {
-    let mut cluster = Cluster::start_workers();
+    // No segment is dropped for its age.
+    let mut options = WorkerOptions::default();
+    options.storage.log_retention = Duration::from_secs(60);
+    let mut cluster = Cluster::start_with_options(&options);
     cluster.disks[2].set_reported_space(DiskSpace { available_bytes: 1 << 30, total_bytes: 1 << 30 });
     let (key, value) = (StateKey::new(kenvat_protocol::tables::VAT_DATA, [1, 1, 0]), vec![1; 4 << 20]);
     cluster.workers[0].call_kernel(SHARD, |_, _, _| Err(StateError("injected".into())));

@@ -102,6 +102,10 @@ impl Leader {
         self.followers.iter_mut().find(|follower| follower.id == id)
     }
 
+    pub fn has_current_followers(&self, consensus: &Consensus, log: &ReplicaLog) -> bool {
+        self.followers.iter().all(|follower| follower.is_current(consensus.get_progress(follower.id), log))
+    }
+
     pub fn list_lagging_followers(&self, consensus: &Consensus, log: &ReplicaLog) -> Vec<WorkerId> {
         let is_overdue = |follower: &&Follower| follower.is_catch_up_overdue(consensus.get_progress(follower.id), log);
         self.followers.iter().filter(is_overdue).map(|follower| follower.id).collect()

@@ -130,3 +130,23 @@ fn truncated_messages_are_counted_and_dropped() {
     cluster.assert_recovery();
     assert_eq!(cluster.sum_metric("replication_malformed_messages_total"), expected_count);
 }
+
+#[test]
+fn peers_are_current_unless_one_has_been_unreachable_or_its_disk_has_stalled() {
+    let mut cluster = Cluster::with_one_shard(3);
+    let list_results =
+        |cluster: &Cluster| [0, 1].map(|index| cluster.get_process(index).replicator.are_peers_current(seconds(5)));
+    cluster.run_for(seconds(6));
+    assert_eq!(list_results(&cluster), [true, true]);
+    cluster.machines[2].is_paused = true;
+    cluster.run_for(seconds(1));
+    assert_eq!(list_results(&cluster), [false, false]);
+    cluster.machines[2].is_paused = false;
+    cluster.run_for(seconds(4));
+    assert_eq!(list_results(&cluster), [false, false]);
+    cluster.run_for(seconds(2));
+    assert_eq!(list_results(&cluster), [true, true]);
+    cluster.machines[2].sync_duration = seconds(20);
+    cluster.run_for(milliseconds(1_500));
+    assert_eq!(list_results(&cluster), [false, true]);
+}

@@ -69,6 +69,7 @@ pub struct Storage {
     min_log_age: Duration,
     /// The part of the log that snapshots or `min_log_age` have pinned beyond the usual limits. It delays no commit.
     pinned_log_bytes: u64,
+    are_peers_current: bool,
     installs: BTreeMap<ShardId, (Owner, Install)>,
     /// Merges between two steps. Each is much smaller than the one before it, and the last runs first.
     merges: Vec<(Owner, Merge)>,
@@ -143,6 +144,7 @@ impl Storage {
             snapshots: BTreeMap::new(),
             min_log_age: Duration::ZERO,
             pinned_log_bytes: 0,
+            are_peers_current: false,
             installs: BTreeMap::new(),
             merges: Vec::new(),
             merge_pacer: MergePacer::default(),

@@ -1,4 +1,4 @@
-//! Frees the log's oldest segment. No peer's progress is consulted, and no replica has to be active.
+//! Frees the log's oldest segment. No peer can hold it beyond the limits, and no replica has to be active.
 
 use std::time::Duration;
 
@@ -13,8 +13,15 @@ use super::Storage;
 const PINNED_BYTES_PER_SNAPSHOT_BYTE: u64 = 4;
 /// That further log, or a young one, is pinned only while more than this fraction of the disk is available.
 const MIN_AVAILABLE_SPACE_DIVISOR: u64 = 4;
+/// While no peer lags, segments are kept for `log_retention` divided by this, in which a failure is noticed.
+const SHORT_RETENTION_DIVISOR: u32 = 5;
 
 impl Storage {
+    /// While `are_current`, no peer needs older entries, and the log is kept at about the size that the memtables cover.
+    pub fn set_peers_current(&mut self, are_current: bool) {
+        self.are_peers_current = are_current;
+    }
+
     /// Keeps the segments of the last `age` whatever their size, while the disk has room.
     pub fn set_min_log_age(&mut self, age: Duration) {
         self.min_log_age = age;
@@ -56,9 +63,21 @@ impl Storage {
     fn is_truncation_due(&self) -> bool {
         let allowance_bytes = self.get_pin_allowance_bytes();
         let (is_pinned, exempt_bytes) = (allowance_bytes.is_some(), allowance_bytes.unwrap_or(0));
+        if !is_pinned && self.is_first_segment_unneeded() {
+            return true;
+        }
         // The first test avoids summing the entries in the usual case.
         self.log.is_truncation_due(is_pinned, exempt_bytes, &self.options)
             && self.log.is_truncation_due(is_pinned, exempt_bytes + 2 * self.get_irreducible_bytes(), &self.options)
+    }
+
+    fn is_first_segment_unneeded(&self) -> bool {
+        let limit_bytes = self.options.min_log_bytes.max(2 * self.options.total_memtable_bytes as u64);
+        self.are_peers_current
+            && self.min_log_age.is_zero()
+            && !self.log.is_first_segment_younger(self.options.log_retention / SHORT_RETENTION_DIVISOR)
+            && self.log.get_sealed_bytes() > limit_bytes
+            && self.log.get_sealed_bytes() > limit_bytes + 2 * self.get_irreducible_bytes()
     }
 
     /// If a snapshot needs the first segment, returns by how much the log may exceed its doubled limit.
