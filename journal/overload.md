@@ -256,3 +256,9 @@ So the collapse on one host has both suspected causes, and slow commits trigger 
 On 100 two-core machines, with `--scale 0.1 --rate 165000 --burst-rate 1000000` and the first two changes, about 500,000 swaps/s settled, but rejections went on for 13 s. The request queues were no longer the
 place of the backlog: 4 million messages were in channels, and 1.15 million offers waited for their windows, at a mean pressure of 88%. The tail was one machine's 67,000 open offers. Each flow may have about 16 messages
 in flight without a grant, and 29,000 flows lead to a busy agent's shard, so an offer is now refused by its channel's wait while the cluster sheds.
+
+What remains, from single runs of three nodes on 12 cores of a host with a load average of 120:
+
+- **Sessions that call rarely** get no advice in time, so `--realistic` still collapses: a tenfold burst settled half of the normal rate, and rejections outlasted it by over 6 s. A client could apply a shard's advice to all
+  of its sessions there, but must then spare the calls of built-in objects.
+- **Over HTTP, advice arrives only with a page,** which waits for a probe behind the shard's queue. One of two tenfold bursts was shed 2 s late, and left 10 s of work. The gateway could answer a batch at once when the window closes.

@@ -60,20 +60,44 @@ impl Client {
 }
 
 /// Together, the calls are three times what the shard queues for one account.
-#[test]
-fn many_sessions_of_one_account_send_each_command_of_their_backlogs_once() {
-    const SESSION_COUNT: usize = 32;
-    const CALL_COUNT: usize = 1_000 * SESSION_COUNT;
-    let mut client = Client::new(SESSION_COUNT as u8);
+fn assert_each_command_is_sent_once(session_count: u8) {
+    const CALL_COUNT: usize = 32_000;
+    let mut client = Client::new(session_count);
     for number in 0..CALL_COUNT {
-        assert!(client.submit_call(number % SESSION_COUNT, create_padded_call("echo", number as u64, 1_500)));
+        assert!(
+            client.submit_call(number % usize::from(session_count), create_padded_call("echo", number as u64, 1_500))
+        );
     }
     for _ in 0..1_000 {
         if client.reply_count < CALL_COUNT {
             client.run_for_ms(10);
         }
     }
-    assert_eq!([client.sent_count, client.reply_count], [CALL_COUNT; 2]);
+    assert_eq!(client.reply_count, CALL_COUNT);
+    assert_eq!(client.sent_count, CALL_COUNT, "commands were sent again");
+}
+
+#[test]
+fn many_sessions_of_one_account_send_each_command_of_their_backlogs_once() {
+    assert_each_command_is_sent_once(32);
+}
+
+/// Their least windows together exceed the queue.
+#[test]
+#[should_panic(expected = "commands were sent again")]
+fn known_issue_hundreds_of_sessions_send_each_command_of_their_backlogs_once() {
+    assert_each_command_is_sent_once(250);
+}
+
+/// A session gets advice only with its own calls, so a burst of sessions that each call rarely is not shed by its clients.
+#[test]
+#[should_panic(expected = "the idle session has no window")]
+fn known_issue_idle_session_follows_the_advice_that_its_shard_gives_to_others() {
+    let mut client = Client::new(2);
+    let (session, window) = (client.sessions[0], AdmissionWindow { open_us: 10_000 });
+    client.table.handle_response(SessionResponse::Throttled { session, account: None, window }, client.now);
+    let window = client.table.get_admission_window(client.sessions[1], client.now);
+    assert!(window.is_some(), "the idle session has no window");
 }
 
 #[test]
