@@ -142,6 +142,9 @@ current figures.
 | [earlier-figures](earlier-figures.md) | One-host figures of version 0.1.0 and before |
 | [shared-nothing-workers](shared-nothing-workers.md) | Why each thread had its own log and sockets |
 | [kernel-threads](kernel-threads.md) | Why a worker runs its turns on other threads, and a node has few workers |
+| [swap-instructions](swap-instructions.md) | What a swap's instructions in the kernel are spent on |
+| [realistic-traffic](realistic-traffic.md) | What an account for each trader costs |
+| [policy-commits](policy-commits.md) | Why a policy adds two commits |
 | [loop-pacing](loop-pacing.md) | Why a worker limits its rate of iterations |
 | [early-replies](early-replies.md) | A ledger's reply ahead of the session's commit |
 | [commit-latency](commit-latency.md) | Where a commit waits |

@@ -51,3 +51,17 @@ The same program timed the kernels, twice each, without a profile.
 
 The largest new item in the last profile is `CallOrigins` (`vats/src/execution/random_draws.rs`). A trader that another account calls allocates a box and a hash table for each offer, reads both out of the cache
 for the receipt, and frees them. That takes about 2% of the kernel's time. Keeping the first entry in the `Instance` should remove most of it; that was not built. The rebuilt contracts take about 1% more.
+
+## With a new profile
+
+817d3448 has the later fixes, the changes for speed and overload, and a profile that was trained on f9cce2e6. It alternated with eb2b6643 on one quiet host, with warm-ups of 12 s, or 16 s for `--realistic`.
+No swap was rejected.
+
+| Load | Swaps per CPU-second, 0.4.0 | 817d3448 | Ratio of medians | p99, ms, 0.4.0 | 817d3448 |
+|---|---|---|---|---|---|
+| Saturated | 12,853; 12,594; 12,393 | 12,264; 12,285; 12,881 | 0.98 | 222; 190; 253 | 191; 213; 207 |
+| `--rate 66500` | 7,735; 7,563; 7,970 | 7,402; 7,725; 8,296 | 1.00 | 34; 38; 35 | 35; 36; 33 |
+| The same with `--realistic` | 4,663; 4,726; 4,519 | 5,742; 5,487; 5,710 | 1.22 | 57; 58; 63 | 49; 57; 49 |
+
+The ranges of the first two rows overlap, so the loss of 18% is gone and nothing is gained. The targets were 1.35 times at the fixed rate, and 1.5 times with 0.65 times the p99 for realistic traffic, whose p99 is 0.84 times here.
+All three are missed. [The kernel's instructions](swap-instructions.md) and [the rounds](round-overhead.md) stand in the way.

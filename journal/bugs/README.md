@@ -30,6 +30,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [audit-time-is-quadratic](audit-time-is-quadratic.md) | `kenvat audit` takes time in proportion to the square of the ledger count |
 | [audit-trusts-imitation-ledger](audit-trusts-imitation-ledger.md) | `kenvat audit` believed an imitation ledger |
 | [auditor-of-first-release](auditor-of-first-release.md) | `revoke_mint` left an auditor facet of 0.1.0 valid |
+| [backlog-overflows-request-queue](backlog-overflows-request-queue.md) | The backlog of many sessions overflows their shard's queue |
 | [backlog-read-is-quadratic](backlog-read-is-quadratic.md) | Reading a backlog of replies after a restart took quadratic time |
 | [backup-deletes-own-parts](backup-deletes-own-parts.md) | A backup deleted its own parts after status 409 |
 | [backup-directory-not-synced](backup-directory-not-synced.md) | A backup was confirmed before its directory was durable |
@@ -70,6 +71,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [cloned-node-both-exit](cloned-node-both-exit.md) | Two clones of a node both exited |
 | [cloning-destructor-fails-upgrade](cloning-destructor-fails-upgrade.md) | A destructor that cloned a reference failed every upgrade with `drop_tasks` |
 | [closing-timer-precedes-ticks](closing-timer-precedes-ticks.md) | After an outage, a closing timer preceded earlier periodic ticks |
+| [colluding-accounts-start-at-once](colluding-accounts-start-at-once.md) | The first steps of colluding accounts stalled every thread |
 | [colluding-floods](colluding-floods.md) | Colluding accounts delayed others |
 | [combined-floods-fill-ledger-queue](combined-floods-fill-ledger-queue.md) | Four floods together tripled the latency at a ledger |
 | [command-line-omissions](command-line-omissions.md) | Messages and tables of the command line omitted facts |
@@ -141,6 +143,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [exhausted-epochs-keep-mint](exhausted-epochs-keep-mint.md) | 16,383 revocations made a mint irrevocable |
 | [exhaustion-slows-swaps](exhaustion-slows-swaps.md) | One account's exhaustion attacks slow other accounts (open) |
 | [expiries-divide-their-own-share](expiries-divide-their-own-share.md) | One account's expiries got half of its share |
+| [expiries-wait-behind-own-backlog](expiries-wait-behind-own-backlog.md) | Ordinary expiries waited behind their account's mass expiry |
 | [expiring-facet-is-overtaken-and-recovered](expiring-facet-is-overtaken-and-recovered.md) | An expiring facet is overtaken by later answers, and `recover_purses` returns it without its expiry |
 | [export-clone-leaks-slots](export-clone-leaks-slots.md) | An export that cloned references leaked their slots |
 | [export-drops-foreign-references](export-drops-foreign-references.md) | A failed export deleted another vat's references |
@@ -189,6 +192,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [hidden-proxy-refusal](hidden-proxy-refusal.md) | A proxy's refusal without a status blocked a TypeScript session |
 | [hold-check-has-long-turns](hold-check-has-long-turns.md) | The check of holds after an upgrade had long turns |
 | [home-requests-accumulate](home-requests-accumulate.md) | A home's requests to a stopped shard accumulated without limit |
+| [hot-shard-stays-on-starved-machine](hot-shard-stays-on-starved-machine.md) | A hot shard stayed on a starved machine |
 | [http-backup-false-complete](http-backup-false-complete.md) | A backup request answered `complete` and wrote nothing |
 | [http-feed-forgets-shards](http-feed-forgets-shards.md) | The HTTP feed never read a slow shard, and waited for an unavailable one in each batch |
 | [idle-channel-blocks-backups](idle-channel-blocks-backups.md) | An idle channel that had lost state blocked every backup |
@@ -216,6 +220,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [keyed-withdrawal-returns-leaked-purse](keyed-withdrawal-returns-leaked-purse.md) | A keyed withdrawal returns a thief's purse |
 | [killed-compiler-never-retried](killed-compiler-never-retried.md) | A killed compiler process counted as the module's fault |
 | [lapsed-acceptance-shares-era](lapsed-acceptance-shares-era.md) | A lapsed acceptance let empty disks replace later turns |
+| [large-client-calls-start-at-once](large-client-calls-start-at-once.md) | Large calls of colluding clients reach the logs at once |
 | [large-drop-is-one-step](large-drop-is-one-step.md) | A large `drop` stalls its shard |
 | [large-entry-deposes-leaders](large-entry-deposes-leaders.md) | A large entry on a slow link caused elections |
 | [large-group-never-settles](large-group-never-settles.md) | A group with over 4,096 items opened, but could never settle |
@@ -259,6 +264,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [metrics-plain-text](metrics-plain-text.md) | `/metrics` labelled OpenMetrics as plain text |
 | [misleading-store-listings](misleading-store-listings.md) | A proxy's page or a foreign file misled the archive |
 | [missing-log-file-hides-salvage-loss](missing-log-file-hides-salvage-loss.md) | A salvage counted a log without its newest file as intact |
+| [missing-prepared-segment-stops-node](missing-prepared-segment-stops-node.md) | A lost prepared segment stopped the node |
 | [moved-node-cannot-rejoin](moved-node-cannot-rejoin.md) | A moved node without its identity could not join again |
 | [moved-node-keeps-machine-name](moved-node-keeps-machine-name.md) | A new machine counted as the moved node that had had its address |
 | [new-account-inherits-home](new-account-inherits-home.md) | After a loss of state, a new account got another's home |
@@ -287,6 +293,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [outdated-node-refuses-new-token](outdated-node-refuses-new-token.md) | A node that had missed a rotation refused the new administrator token |
 | [outdated-seed-reuses-node-id](outdated-seed-reuses-node-id.md) | An outdated seed gave away the id of a lost or moved node |
 | [overlapping-refusals-end-session](overlapping-refusals-end-session.md) | Two refusals of one call ended a TypeScript session |
+| [overload-discards-cancels](overload-discards-cancels.md) | An overload discards cancels |
 | [oversized-command-gets-503](oversized-command-gets-503.md) | An oversized command got 503 on every attempt |
 | [overwritten-log-leaves-archive-gap](overwritten-log-leaves-archive-gap.md) | A log that is overwritten within seconds leaves a gap in the archive |
 | [paid-offer-stays-open](paid-offer-stays-open.md) | An offer was still open after its receipt |
@@ -300,6 +307,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [partitioned-node-keeps-client](partitioned-node-keeps-client.md) | A busy TypeScript client never left a partitioned node |
 | [partitions-disagree-after-loss](partitions-disagree-after-loss.md) | After a loss of data, partitions disagreed about freezes and the policy |
 | [past-deadline-starves-timers](past-deadline-starves-timers.md) | A loop of `sleep_until(0)` starves its contract's other timers |
+| [paused-connection-delivers-at-once](paused-connection-delivers-at-once.md) | A paused connection delivered its whole flood at once |
 | [paused-replica-skips-era-check](paused-replica-skips-era-check.md) | A paused replica kept its lost entries in a new era |
 | [paying-policy-times-out](paying-policy-times-out.md) | The payments of a policy that reads their destination timed out |
 | [payment-cycle-times-out](payment-cycle-times-out.md) | Payments in a cycle time out under a policy that reads balances |
@@ -311,6 +319,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [policy-debit-overtakes-hidden-debit](policy-debit-overtakes-hidden-debit.md) | Another waiting call reordered a policy's debits of one purse |
 | [policy-freeze-overtakes-issue](policy-freeze-overtakes-issue.md) | A policy's freeze overtook and failed its earlier issue |
 | [policy-issue-overtakes-its-transfer](policy-issue-overtakes-its-transfer.md) | A policy's issue overtakes its own debits and reads of the treasury |
+| [pool-doubles-the-load](pool-doubles-the-load.md) | The pool let floods double a cluster's load |
 | [postponed-calls-exceed-memory](postponed-calls-exceed-memory.md) | Postponed calls stayed in memory beyond the budget |
 | [postponed-offer-is-unlisted](postponed-offer-is-unlisted.md) | The operator could not find or refund a postponed offer |
 | [postponed-offer-outlives-timeout](postponed-offer-outlives-timeout.md) | An offer's timeout started again when it opened |
@@ -444,6 +453,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [shard-forms-again-empty](shard-forms-again-empty.md) | A shard with a confirmed turn formed again, empty |
 | [shared-stream-repeats-pages](shared-stream-repeats-pages.md) | A Python `Stream` gave each page to every waiting reader |
 | [shares-by-token](shares-by-token.md) | One customer used up a shop's quotas |
+| [short-backlog-is-refused](short-backlog-is-refused.md) | A short backlog at one shard is refused |
 | [short-treasury-delays-buyers](short-treasury-delays-buyers.md) | Purchases that exceed the currency sale's treasury delay its other buyers |
 | [single-call-saves-other-reference](single-call-saves-other-reference.md) | `save` of a single call stored another reference than the answer's first |
 | [skipped-call-after-second-resume](skipped-call-after-second-resume.md) | Calls that never ran got `ReplyConfirmed` after a second resume |
@@ -453,6 +463,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [slow-credits-delay-their-channel](slow-credits-delay-their-channel.md) | Slow credits delay other accounts' messages in their channel |
 | [slow-disks-lose-leaders](slow-disks-lose-leaders.md) | Slow disks on all replicas leave a shard without a leader |
 | [slow-follower-blocks-maintenance](slow-follower-blocks-maintenance.md) | A slow disk keeps leaderships on a node in maintenance |
+| [slow-learner-is-never-promoted](slow-learner-is-never-promoted.md) | A move to a replica with a slow disk changed the membership without end |
 | [slow-retry-after-consumed-replies](slow-retry-after-consumed-replies.md) | A callee stayed blocked after its replies were consumed |
 | [slow-start-of-a-burst](slow-start-of-a-burst.md) | The first second of a burst stays below its floor |
 | [slow-store-upload-never-ends](slow-store-upload-never-ends.md) | A slow upload was abandoned every 30 s |
@@ -494,6 +505,7 @@ Each note records how a bug was found, its cause, its fix and its test. The open
 | [suspend-account-skips-starting-contracts](suspend-account-skips-starting-contracts.md) | `vat suspend --account` skipped the contracts that were starting |
 | [suspension-holds-drained-calls](suspension-holds-drained-calls.md) | A suspension left the calls of a drain unanswered |
 | [suspension-waits-for-one-shard](suspension-waits-for-one-shard.md) | One unavailable shard prevented every suspension of an account |
+| [system-work-ends-rounds](system-work-ends-rounds.md) | Usage reports and deletions made workers run without pause |
 | [tail-start-is-not-saved](tail-start-is-not-saved.md) | A sender that restarted before its first delivery skipped settlements |
 | [timeout-discards-receipt](timeout-discards-receipt.md) | `withTimeout` in a contract discards the call's reply |
 | [token-fills-escrow-quota](token-fills-escrow-quota.md) | A token could use its account's whole quota in an escrow |

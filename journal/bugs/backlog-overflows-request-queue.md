@@ -12,3 +12,5 @@ a gap, after which the shard discarded the session's later commands, and the cli
 **Test.** `many_sessions_of_one_account_send_each_command_of_their_backlogs_once`.
 
 **Cost.** A session that was idle needs one more round trip for each doubling beyond 128 KiB, about 550 small calls.
+
+**Open.** The least windows of more than about 100 sessions together exceed the queue. The test is `known_issue_hundreds_of_sessions_send_each_command_of_their_backlogs_once`.

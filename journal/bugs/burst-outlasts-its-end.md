@@ -18,3 +18,5 @@ Clients keep their advice through a stall, and take no call behind a backlog of 
 `long_channel_takes_no_offer_only_while_the_cluster_sheds_calls`, and `send_window.rs` of the client.
 
 **Cost.** Packets of a shard with queued requests have up to 12 more bytes. The reports start with format version 5.
+
+**Open.** A session gets advice only with its own calls, so one that calls rarely is refused by its shard instead. The test is `known_issue_idle_session_follows_the_advice_that_its_shard_gives_to_others`.
