@@ -14,7 +14,7 @@ cost a tenth as much. Traffic is tunnelled in software on the same cores, and pr
 | `f7ff2ca3` | Refusals by rule, leaderships weighted by delay | Which rule refuses, on which shards, and what outlasts an outage? | Offers wait too long in the outboxes of the busiest traders' shards, whose threads are half idle. The stall is 1.4 s. |
 | `c9c3c956` | No throttling at hot escrows, fast successors for hot shards, with a stale profile | Do the refusals end? Does `--realistic` run at this size? | Those of `offer_wait` end without a fault, but [one hot escrow never recovered](hot-shards.md#the-escrows-inbox) from the outage. `--realistic` runs. |
 | `45a862f5` | Release 0.4.0, with the trained profile | Does the release meet the required figures? Does a backlogged hot escrow recover? | It meets the rate, and misses every p99 and the stall. No escrow had over 7,400 open offers in a sample, and those drained during the outage. |
-| Before 0.5.0 | [Congestion as load](slow-nodes.md#congestion-and-machines-that-become-starved), new rounds on a grid, and shedding by the wait of requests | On the same machines as 0.4.0, are the limits of the p99, of a zone's loss and of a burst met? | |
+| `817d3448` | [Congestion as load](slow-nodes.md#congestion-and-machines-that-become-starved), new rounds on a grid, and shedding by the wait of requests | On the same machines as 0.4.0, are the limits of the p99, of a zone's loss and of a burst met? | [Only that of refusals in an outage](#before-050). |
 
 ## Runs
 
@@ -48,6 +48,59 @@ Each row is one run, and none had a violation. The unfinished swaps of `c9c3c956
 The limit of the CPU time counts a swap's warm guest code (3.5 µs), deliveries (4), cold cache lines (10) and eight passes over its log bytes (8). The limit of the rate is the
 280 cores that the tunnel leaves, divided by that and rounded down; the tunnel's cost for more bytes was not measured. The limit of the latency is three commits of a round trip and a 0.3 ms sync, two messages of two hops, and
 the client's round trip. A swap with a policy, which sets the p99, has one more commit and message.
+
+## Before 0.5.0
+
+0.4.0 and `817d3448`, both with their trained profiles, ran on the same 200 machines with a round trip of 2 ms. Each had two new deployments, with the seeds 1 and 2. The order was 0.4.0, 0.4.0, `817d3448`, `817d3448`, so
+the runs **did not alternate**, and stolen time changes by the minute. Each deployment ran `--rate 660000` for 20 + 40 s, then that with a zone off for 60 s, then the burst. No run had a violation or an unfinished swap.
+
+| Load | Figure | 0.4.0 | `817d3448` | Required | |
+|---|---|---|---|---|---|
+| `--rate 660000` | p50, ms | 110; 90 | 99; 97 | The limit is 13 | |
+| | p99, ms | 1,663; 270 | 319; 2,097 | 250 | **Missed** |
+| | Rejected, with the warm-up | 0; 0 | 979; 13,409 | 0 | **Missed, and worse** |
+| | Node CPU per swap, µs | 165; 163 | 163; 164 | The limit is 25 | |
+| A zone is lost | p99 of the median second, from 10 to 60 s after it, ms | 594; 913 | 813; 510 | 400 | **Missed** |
+| | Rejected, of 58 million | 63,560; 376,694 | 164; 1,654 | 0.05% | Met |
+| | Longest stall, ms | 1,971¹; 1,898 | 1,711; 2,105 | 1,500 | **Missed** |
+| `--rate 330000 --burst-rate 2000000`, 18 s | Settled per second in it, millions | 1.3; 1.4 | 1.0 | | Worse |
+| | Over 1% rejected after it, s | All 18; all 18 | All 18 | 3 | **Missed** |
+| | Rejected, millions | 4.1; 2.9 | 8.2 | | Worse |
+| | p99 before it, ms | 233; 285 | 165 | | |
+| 48 of the machines, `--scale 0.1 --rate 20000 --hostile --hostile-accounts 8`, one run | p99 before the attack, and in it, ms | 354, 1,057 | 112, 287 | 2 times | **Missed** |
+| | Rejected | 0 | 0 | 0 | Met |
+
+¹ At the zone's return. The set-up with 1,000 shards, a second burst of `817d3448` and further attacks were not run, for lack of machine time.
+
+Each column group covers 30 or 40 s of the first deployment, on every running machine. 100% is one of a machine's two cores. The slowest tenth is by the p99 of commits.
+
+| | 0.4.0: median | `817d3448`: median | 90% | Last | Mean of the slowest tenth | Without a zone: median | 90% | Last |
+|---|---|---|---|---|---|---|---|---|
+| Commit, p50, ms | 3.8 | 5.3 | 7.2 | 25.9 | 9.3 | 7.8 | 13.1 | 24.9 |
+| Commit, p99, ms | 15.8 | 25.3 | 52.5 | 407 | 95.9 | 39.7 | 90.2 | 215 |
+| Hop, mean, ms | 2.5 | 2.5 | 5.3 | 18.1 | 5.9 | 2.4 | 4.0 | 7.6 |
+| Round, ms | 12.7 | 14.6 | 14.6 | 14.6 | 14.6 | 19.7 | 19.7 | 19.7 |
+| Turns per second | 19,960 | 19,590 | 32,745 | 50,312 | 5,153 | 28,683 | 49,085 | 69,917 |
+| Frames sent per second | 3,495 | 3,237 | 3,974 | 4,611 | 2,522 | 2,627 | 3,517 | 5,155 |
+| Syncs per second | 432 | 252 | 320 | 447 | 216 | 152 | 203 | 238 |
+| Computing: worker and kernel thread, % | 44.8 | 46.4 | 54.7 | 59.4 | 30.7 | 58.8 | 69.6 | 75.6 |
+| They wait for a core, summed, % | 40.5 | 39.9 | 53.6 | 63.1 | 40.9 | 37.9 | 52.8 | 62.9 |
+| Sending: the tunnel and interrupts, % | 66.6 | 62.6 | 73.3 | 82.4 | 55.7 | 56.1 | 67.2 | 81.6 |
+| Disk: its threads, % | 5.9 | 4.5 | 5.9 | 7.5 | 5.3 | 3.8 | 5.4 | 8.4 |
+| Disk: idle with I/O pending, % | 7.8 | 4.9 | 7.8 | 16.2 | 5.9 | 2.8 | 5.2 | 9.6 |
+| Stolen by the hypervisor, % | 5.8 | 5.8 | 46.3 | 100 | 37.3 | 4.7 | 30.0 | 91.7 |
+| Idle, % | 61.0 | 67.3 | 86.2 | 166 | 60.6 | 67.8 | 90.3 | 161 |
+
+The machines still mostly wait: the p50 is 6.7 rounds, and 7.5 times the limit. The slowest tenth now runs a quarter of the median's turns, against 0.43 and 0.69 of them in the two runs of 0.4.0. What stands in the way, in order:
+
+1. **A hand-over of a hot agent's shard costs seconds, and the new balancing makes needless ones.** In the run of 2,097 ms, the two busiest agents' shards moved six times. Twice one of them had about 25,000 open offers
+   instead of 1,200, and those periods have the p99s of 1 to 7 s. Their machines lost at most 0.1 of a core. A shard's congestion made its leader look slow, and its backlog after the move sent it back. **This is a regression.** Why
+   such a shard needs seconds to recover was not measured. The seconds between had a p99 of 164 to 240 ms.
+2. **Stolen time arrives faster than balancing reacts.** In the other run, the machines with the slowest commits in each 10 s led one to four shards, and most of them lost 0.2 to 0.7 of a core. Three leaderships moved per second.
+3. **A failover's backlog lasts 10 to 13 s.** Nearly all elections ended within 0.2 s of each other, but the p99 stayed at 2 to 4 s for that long. It now waits instead of being refused. One successor led eight shards.
+4. **An outage has longer rounds and commits,** 19.7 ms and a p99 of 40, against 16.8 and 29 in 0.4.0. Its best seconds have a p99 of 300 ms.
+5. **A burst fills the escrows.** 1.3 million offers were open at its end, and `channel_backlog` refused 310,000 calls per second in its last seconds and 103,000 in the next ten. The likely cause is that this rule refuses one side of a swap,
+   and leaves the other open.
 
 ## The release
 
@@ -164,7 +217,7 @@ with one. It stays. At equal stolen time, a turn of `806ded0d` took 13.2 µs of 
 
 ## What stands in the way, in order
 
-Paths are under `crates`. The measurements are of `45a862f5`; none of the changes has been tried.
+Paths are under `crates`. This is the list of `45a862f5`; [the current one](#before-050) is above.
 
 1. **The busiest trader's shard saturates a slow machine.** It made 80% of the outage's sampled refusals, and all of them after the first 25 s. Its kernel thread ran for 0.47 of a core and waited for one for 0.40, while the hypervisor took 0.28.
    So a thread that runs half of the time is not half idle. The shard stayed on that machine throughout, and still refused as its only leadership. Move it, or a replica of it, to one of the fastest machines before an outage
