@@ -94,8 +94,8 @@ Each column group covers 30 or 40 s of the first deployment, on every running ma
 The machines still mostly wait: the p50 is 6.7 rounds, and 7.5 times the limit. The slowest tenth now runs a quarter of the median's turns, against 0.43 and 0.69 of them in the two runs of 0.4.0. What stands in the way, in order:
 
 1. **A hand-over of a hot agent's shard costs seconds, and the new balancing makes needless ones.** In the run of 2,097 ms, the two busiest agents' shards moved six times. Twice one of them had about 25,000 open offers
-   instead of 1,200, and those periods have the p99s of 1 to 7 s. Their machines lost at most 0.1 of a core. A shard's congestion made its leader look slow, and its backlog after the move sent it back. **This is a regression.** Why
-   such a shard needs seconds to recover was not measured. The seconds between had a p99 of 164 to 240 ms.
+   instead of 1,200, and those periods have the p99s of 1 to 7 s. Their leaders in the samples lost at most 0.1 of a core. A shard's congestion made its leader look slow, and its backlog after the move sent it back. **This is a regression.** Why
+   such a shard needs seconds to recover was not measured. The seconds between had a p99 of 164 to 240 ms. A hot shard now stays on a leader that is not late, unless it is warm and fills a thread. **That has run only in the controller's model.**
 2. **Stolen time arrives faster than balancing reacts.** In the other run, the machines with the slowest commits in each 10 s led one to four shards, and most of them lost 0.2 to 0.7 of a core. Three leaderships moved per second.
 3. **A failover's backlog lasts 10 to 13 s.** Nearly all elections ended within 0.2 s of each other, but the p99 stayed at 2 to 4 s for that long. It now waits instead of being refused. One successor led eight shards.
 4. **An outage has longer rounds and commits,** 19.7 ms and a p99 of 40, against 16.8 and 29 in 0.4.0. Its best seconds have a p99 of 300 ms.

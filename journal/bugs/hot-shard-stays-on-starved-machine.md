@@ -11,4 +11,5 @@
 **Tests.** `hot_shard_leaves_a_machine_that_becomes_starved`, `hot_shard_with_three_starved_replicas_gets_a_new_leader_at_once`, `chain_of_moves_relieves_a_saturated_worker_in_an_outage` and
 `congestion_factor_keeps_a_saturated_thread_from_looking_fast`.
 
-**Cost.** About twice as many leaderships move on machines whose stolen time varies. On 200 machines, that included [needless moves of hot shards](../where-the-time-goes.md#before-050).
+**Cost.** About twice as many leaderships move on machines whose stolen time varies. On 200 machines, that included [needless moves of hot shards](../where-the-time-goes.md#before-050), which
+`hot_shard_stays_on_a_punctual_machine_that_has_time_to_spare` now excludes.

@@ -29,6 +29,8 @@ const URGENT_LOAD_RATIOS: [f64; 2] = [HIGHER_LOAD_RATIO, HOT_LOAD_RATIO];
 const URGENT_UTILIZATION: f64 = 0.75;
 /// The moves of an urgent relief. Any other has at most two.
 const MAX_CHAIN_LENGTH: usize = 5;
+/// A shard with fewer turns than this multiple of the mean load is heavy only through its machine or its contracts.
+const MIN_PINNED_DEMAND_RATIO: f64 = 0.75;
 /// The moves that the search for one chain tries. It bounds the round's duration.
 const MAX_SEARCH_STEP_COUNT: usize = 512;
 
@@ -154,7 +156,7 @@ impl Balancer<'_> {
         let is_overloaded = self.loads[&source] > self.get_overload_threshold();
         let is_movable = move |shard: &ShardId| {
             let condition = &self.conditions[shard.0 as usize];
-            (*shard != ShardId::CONTROL && self.budgets.permits_move(*shard))
+            (*shard != ShardId::CONTROL && self.budgets.permits_move(*shard) && !self.is_pinned(*shard, source))
                 && (condition.is_leader_settled && condition.leader == Some(source))
         };
         self.occupancy.workers[&source].shards.iter().copied().filter(is_movable).flat_map(move |shard| {
@@ -172,6 +174,16 @@ impl Balancer<'_> {
                 LeaderMove { shard, replica_index, source, target, peer_count_change }
             })
         })
+    }
+
+    /// Returns whether `shard` is hot, and most of the load of a `leader` on a grid that is not late, and either is cold or does not fill a thread.
+    /// Its move delays its calls for seconds, and its own congestion, or its backlog after a move, would make any other worker look faster.
+    fn is_pinned(&self, shard: ShardId, leader: WorkerId) -> bool {
+        let (condition, weight) = (&self.conditions[shard.0 as usize], self.get_weight(shard, leader));
+        (self.costs.is_on_grid() && self.costs.get_delay_factor(leader) <= 1.0)
+            && condition.load.demand_per_s() > MIN_PINNED_DEMAND_RATIO * self.mean_load
+            && (weight > self.get_high_load() && self.loads[&leader] - weight <= self.mean_load)
+            && (condition.is_cold || weight <= self.costs.get_thread_capacity())
     }
 
     /// A late node gets later with work. Its delay therefore counts twice for a shard that it gains, or the shard would leave it again.

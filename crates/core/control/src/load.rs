@@ -100,6 +100,10 @@ impl AverageLoad {
         self.demand_per_s += LOAD_SMOOTHING * (load.turns_per_s as f64 - self.demand_per_s).max(0.0);
     }
 
+    pub fn demand_per_s(&self) -> f64 {
+        self.demand_per_s
+    }
+
     pub fn is_busy(&self) -> bool {
         self.demand_per_s > BASE_SHARD_WEIGHT
     }

@@ -316,3 +316,15 @@ fn chain_of_moves_relieves_a_saturated_worker_in_an_outage() {
     let max_utilization = fleet.compute_utilizations(&lost_nodes).into_values().fold(0.0, f64::max);
     assert!(max_utilization < 0.8, "max_utilization {max_utilization}");
 }
+
+/// Its own congestion makes its leader look slow, and its backlog after a move would send it back.
+#[test]
+fn hot_shard_stays_on_a_punctual_machine_that_has_time_to_spare() {
+    let (mut fleet, shard) = create_fleet_with_hot_shard();
+    let nodes = fleet.list_replica_nodes(shard);
+    fleet.costs.extend(nodes[1..].iter().map(|&node| (node, 0.4)));
+    for _ in 0..120 {
+        fleet.run_seconds(1);
+        assert_eq!(fleet.list_replica_nodes(shard)[0], nodes[0]);
+    }
+}
